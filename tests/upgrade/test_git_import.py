@@ -219,9 +219,7 @@ def test_cherry_pick_needs_force_for_an_ordinary_commit_of_a_release(release, cu
         ("game-side", "copy/library", ""),
         ("branches/side", "branches/side/library", "branches"),
         ("used", "used/library", "used"),
-        pytest.param(
-            "game-side", "game-side/library", "game", marks=create_known_issue("a hidden branch")
-        ),
+        ("game-side", "game-side/library", "game"),
     ],
 )
 def test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release(

@@ -1,8 +1,9 @@
 //! Purges and revocations, which need the admin right.
 
 use deltastore_model::api::{
-    PurgeExistenceReply, PurgeListReply, PurgePreviewRequest, PurgeRequest,
-    REPRESENTATION_PREFERENCE, RevocationReply, RevocationTimeReply, UnconfirmedNodes, header,
+    PurgeListReply, PurgePreviewRequest, PurgeRequest, REPRESENTATION_PREFERENCE,
+    RepositoryPurgesReply, RepositoryPurgesRequest, RevocationReply, RevocationTimeReply,
+    UnconfirmedNodes, header,
 };
 use hyper::Method;
 
@@ -67,9 +68,20 @@ impl Client {
         Ok(unconfirmed_nodes)
     }
 
-    /// Returns what the import right may know of the purges.
-    pub async fn get_purge_existence(&self) -> Result<PurgeExistenceReply> {
-        self.get_json("/v1/purges/existence").await
+    /// Returns the purged contents of the imports that have one of `commits`. Without commits, the
+    /// node searches nothing. It needs the import right.
+    pub async fn fetch_repository_purges(
+        &self,
+        commits: &[String],
+    ) -> Result<RepositoryPurgesReply> {
+        let request = RepositoryPurgesRequest { commits: commits.into() };
+        loop {
+            let reply: RepositoryPurgesReply =
+                self.call_json(Method::POST, "/v1/purges/repository", Some(&request)).await?;
+            if reply.sizes.is_some() {
+                return Ok(reply);
+            }
+        }
     }
 
     /// Returns every purge with its author and reason, oldest first.

@@ -42,9 +42,15 @@ impl PurgedContents {
         state.durable.contains(&id) || state.requested.contains(&id)
     }
 
-    pub fn is_empty(&self) -> bool {
-        let state = self.state.read();
-        state.durable.is_empty() && state.requested.is_empty()
+    /// Returns the contents that `contains` accepts.
+    pub fn list_all(&self) -> BTreeSet<ContentId> {
+        let State { requested, durable, .. } = &*self.state.read();
+        durable | requested
+    }
+
+    pub fn get_count(&self) -> usize {
+        let State { requested, durable, .. } = &*self.state.read();
+        durable.len() + requested.difference(durable).count()
     }
 
     pub fn contains_version(&self, version: &Version) -> bool {

@@ -288,6 +288,12 @@ impl Repository {
         Ok(self.run_command(&arguments)?.lines().map(Into::into).collect())
     }
 
+    /// Returns the ids of the commits of every reference, and of `tips` and their ancestors.
+    pub fn list_commit_ids(&self, tips: &[&str]) -> io::Result<Vec<String>> {
+        let arguments = [&["rev-list", "--ignore-missing", "--all"], tips].concat();
+        Ok(self.run_command(&arguments)?.lines().map(Into::into).collect())
+    }
+
     /// Returns the commits that `git rev-list` selects with `selection`, newest first.
     pub fn list_commits(&self, selection: &[&str]) -> io::Result<Vec<Commit>> {
         let format = "--format=%x00%H%x00%P%x00%an <%ae>%x00%at%x00%B";

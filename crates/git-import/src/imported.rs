@@ -7,24 +7,19 @@ use std::collections::{HashMap, HashSet};
 
 use deltastore_client::{ChangeDetails, ChangesQuery, Client, Result, strip_directory};
 use deltastore_model::api::ChangeDocument;
-use deltastore_model::{Content, MERGE_TIME_ATTRIBUTE, VersionId};
+use deltastore_model::{Content, MERGE_TIME_ATTRIBUTE, VersionId, hash_import_prefix};
 use deltastore_workspace::CONCURRENT_REQUEST_COUNT;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::history::StoredVersion;
 
 pub(super) const COMMIT_ATTRIBUTE: &str = deltastore_model::GIT_COMMIT_ATTRIBUTE;
-/// The `hash_prefix` of the import that saved a version. Releases through 0.3.0 did not set it.
+/// The `hash_import_prefix` of the import that saved a version. Releases through 0.3.0 did not set it.
 pub(super) const PREFIX_ATTRIBUTE: &str = deltastore_model::GIT_PREFIX_ATTRIBUTE;
-/// Marks the copies with which a branch starts. The value is the branch's folded prefix, hashed.
-pub(super) const BRANCH_POINT_ATTRIBUTE: &str = "git_branch_point";
-
-pub(super) fn hash_prefix(prefix: &str) -> String {
-    blake3::hash(deltastore_model::fold_path(prefix).as_bytes()).to_hex()[..16].into()
-}
+pub(super) const BRANCH_POINT_ATTRIBUTE: &str = deltastore_model::GIT_BRANCH_POINT_ATTRIBUTE;
 
 pub(super) fn format_idempotency_key(commit: &str, change_index: usize, prefix: &str) -> String {
-    format!("git-{commit}-{change_index}-{}", hash_prefix(prefix))
+    format!("git-{commit}-{change_index}-{}", hash_import_prefix(prefix))
 }
 
 pub(super) struct ImportedCommit {
@@ -108,7 +103,7 @@ impl Imported {
 
     fn add_change(&mut self, ChangeDetails { change, versions, .. }: &ChangeDetails, prefix: &str) {
         self.number = change.number;
-        let prefix_hash = &hash_prefix(prefix);
+        let prefix_hash = &hash_import_prefix(prefix);
         let mut directories = (versions.iter())
             .map(|version| Some(strip_directory(&version.path, prefix).split_once('/')?.0));
         let first_directory = directories.next().flatten();

@@ -24,7 +24,7 @@ use std::io;
 use std::path::Path;
 
 use deltastore_client::{Client, Error, ListOptions, Result, normalize_prefix};
-use deltastore_model::{Content, ErrorCode, NestedPathFinder, fold_path, has_conflict};
+use deltastore_model::{ErrorCode, NestedPathFinder, fold_path, has_conflict};
 use deltastore_workspace::{Failure, Remote};
 use serde::Serialize;
 
@@ -34,7 +34,7 @@ use self::history::History;
 use self::imported::{Imported, list_changes};
 use self::ownership::identify_unmarked_commits;
 use self::plan::Plan;
-use self::purges::{claim_branch_prefixes, fetch_branch_purges, find_purged_blobs};
+use self::purges::{RepositoryPurges, find_purged_blobs};
 use self::tips::{TipClaims, claim_branch_point, claim_merged_commits, fetch_tip_claims};
 use self::unconverted::find_unconverted_versions;
 use self::writer::{Writer, list_copy_sources};
@@ -85,8 +85,7 @@ struct Planner<'a> {
     assumed_claims: Vec<((String, String), TipClaims)>,
     /// The prefixes and tips that this run has registered.
     registered_tips: HashSet<(String, String)>,
-    /// The contents that are purged in any line.
-    purged_contents: HashSet<Content>,
+    purges: RepositoryPurges,
     /// The results of `find_purged_blobs`.
     purged_blob_ids: HashSet<String>,
 }
@@ -232,7 +231,7 @@ impl Planner<'_> {
         let changes = list_changes(self.client, prefix, 0).await?;
         let mut imported =
             Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
-        self.purged_contents.extend(&imported.purged_contents);
+        self.purges.contents.extend(&imported.purged_contents);
         imported.exclude_deleted_history(|id| self.repository.resolve_commit(id).is_ok());
         let mut claimed_point = None;
         if imported.commits.is_empty()
@@ -284,12 +283,16 @@ impl Planner<'_> {
 
     /// Extends `purged_blob_ids`, and returns whether the plans have a blob that it lacked.
     async fn add_purged_blobs(&mut self) -> Result<bool> {
-        self.purged_contents
-            .extend(fetch_branch_purges(self.client, &self.repository, &self.plans).await?);
+        // A run without the import right saves nothing.
+        if self.client.get_identity().await?.grant.import {
+            let commits = self.repository.list_commit_ids(&list_tips(&self.plans));
+            self.purges.commits = commits.map_err(describe_git_error)?;
+            self.purges.update_contents(self.client).await?;
+        }
         let known_count = self.purged_blob_ids.len();
         let blob_ids = self.plans.iter().flat_map(|plan| &plan.history.purged_blob_ids).collect();
-        for plan in self.plans.iter().filter(|_| !self.purged_contents.is_empty()) {
-            let ids = find_purged_blobs(plan, &blob_ids, &self.purged_contents);
+        for plan in self.plans.iter().filter(|_| !self.purges.contents.is_empty()) {
+            let ids = find_purged_blobs(plan, &blob_ids, &self.purges.contents);
             self.purged_blob_ids.extend(ids.map_err(describe_checkout_error)?);
         }
         Ok(self.purged_blob_ids.len() > known_count)
@@ -350,8 +353,6 @@ impl Planner<'_> {
         if has_lost_claim {
             return Ok(false);
         }
-        let prefixes = Vec::from_iter(self.plans.iter().map(|plan| &*plan.history.prefix));
-        claim_branch_prefixes(self.client, prefixes[0], &prefixes[1..]).await?;
         for plan in &self.plans {
             if plan.get_branch_point().is_some() && plan.has_unsaved_versions() {
                 let point =
@@ -366,6 +367,10 @@ impl Planner<'_> {
         }
         Ok(!has_lost_claim)
     }
+}
+
+fn list_tips(plans: &[Plan]) -> Vec<&str> {
+    plans.iter().filter_map(|plan| Some(&*plan.steps.last()?.commit.id)).collect()
 }
 
 fn list_omitted_tags(repository: &Repository, plans: &[Plan]) -> io::Result<Vec<Failure>> {
@@ -409,17 +414,16 @@ pub async fn import_git(
         replanned_prefixes,
         assumed_claims,
         registered_tips,
-        purged_contents: HashSet::new(),
+        purges: RepositoryPurges::default(),
         purged_blob_ids: HashSet::new(),
     };
     while !planner.create_plans(&remote, prefix, options).await? {}
-    let Planner { repository, plans, mut report, .. } = planner;
-    let tips: Vec<_> =
-        plans.iter().filter_map(|plan| Some(&*plan.steps.last()?.commit.id)).collect();
-    report.other_branches = repository.list_unmerged_branches(&tips).map_err(describe_git_error)?;
+    let Planner { repository, plans, mut report, purges, .. } = planner;
+    report.other_branches =
+        repository.list_unmerged_branches(&list_tips(&plans)).map_err(describe_git_error)?;
     report.warnings.extend(list_omitted_tags(&repository, &plans).map_err(describe_git_error)?);
     let progress = (remote.start_progress)(report.commit_count as u64);
-    let mut writer = Writer { client, progress, report, copy_sources: HashMap::new() };
+    let mut writer = Writer { client, progress, report, purges, copy_sources: HashMap::new() };
     let find_node_count =
         |plan: &Plan| Some(plans[0].find_step(plan.get_branch_point()?)?.node_count);
     let (node_counts, mut main_history) =

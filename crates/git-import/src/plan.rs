@@ -38,8 +38,6 @@ pub(super) struct Plan {
     pub steps: Vec<Step>,
     /// The number of the last change under the prefix that the plan accounts for.
     pub base_number: u64,
-    /// Whether a release through 0.3.0 imported a commit to the prefix.
-    pub has_unmarked_commits: bool,
 }
 
 /// Returns the attributes of `commit`, and adds its unchanged files to `differences`, since their
@@ -150,8 +148,7 @@ impl Plan {
         history.foreign_deletions = imported.foreign_deletions.clone();
         history.failures.append(&mut pattern_files.failures);
         history.warnings.append(&mut pattern_files.warnings);
-        let has_unmarked_commits = imported.commits.values().any(|c| !c.has_prefix_attribute);
-        Ok(Self { history, steps, base_number: imported.number, has_unmarked_commits })
+        Ok(Self { history, steps, base_number: imported.number })
     }
 
     pub fn find_step(&self, commit: &str) -> Option<&Step> {

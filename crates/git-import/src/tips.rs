@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use deltastore_client::{Client, Result};
+use deltastore_model::GIT_BRANCH_POINT_CLAIM;
 use deltastore_workspace::CONCURRENT_REQUEST_COUNT;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -83,5 +84,5 @@ pub(super) async fn claim_branch_point(
     prefix: &str,
     plan: Option<&Plan>,
 ) -> Result<Option<String>> {
-    client.claim_value(prefix, "import-branch-point", plan.and_then(Plan::get_branch_point)).await
+    client.claim_value(prefix, GIT_BRANCH_POINT_CLAIM, plan.and_then(Plan::get_branch_point)).await
 }

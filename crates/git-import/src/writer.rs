@@ -13,6 +13,7 @@ use deltastore_model::api::TagRequest;
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
 use deltastore_model::{
     ChangeId, ContentHash, GIT_MERGE_ATTRIBUTE, MERGE_TIME_ATTRIBUTE, OperationMark,
+    hash_import_prefix,
 };
 use deltastore_system::run_blocking;
 use deltastore_workspace::{Failure, FileMode, create_copy_source};
@@ -25,10 +26,11 @@ use crate::git::{EXECUTABLE_MODE, SYMBOLIC_LINK_MODE, describe_git_error};
 use crate::history::{History, Node, NodeIndex, StoredVersion};
 use crate::imported::{
     BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, PREFIX_ATTRIBUTE, format_idempotency_key,
-    hash_prefix, list_changes,
+    list_changes,
 };
 use crate::manifest::Manifest;
 use crate::plan::{Plan, Step};
+use crate::purges::RepositoryPurges;
 
 /// The changes whose files are in temporary files at one time.
 const CHECKOUT_COUNT_MAX: usize = 4;
@@ -65,6 +67,7 @@ pub(super) struct Writer<'a> {
     pub client: &'a Client,
     pub progress: Progress,
     pub report: ImportReport,
+    pub purges: RepositoryPurges,
     pub copy_sources: CopySources,
 }
 
@@ -87,6 +90,7 @@ impl Writer<'_> {
             for (index, nodes) in step.changes.iter().enumerate().filter(|(_, n)| !n.is_empty()) {
                 let checkout = checkouts.next().await.expect("each change has a checkout");
                 let checkout = checkout.map_err(describe_git_error)?;
+                self.purges.check_unchanged(self.client).await?;
                 let request = self.create_request(&history, step, index, &checkout);
                 let previous = Vec::from_iter(saved_changes.last().copied());
                 let saved =
@@ -167,7 +171,7 @@ impl Writer<'_> {
         checkout: &Checkout,
     ) -> SaveRequest {
         let (commit, nodes) = (&step.commit, &step.changes[change_index]);
-        let prefix_hash = hash_prefix(&history.prefix);
+        let prefix_hash = hash_import_prefix(&history.prefix);
         let mut attributes = BTreeMap::from([
             (COMMIT_ATTRIBUTE.into(), commit.id.clone()),
             (PREFIX_ATTRIBUTE.into(), prefix_hash.clone()),

@@ -18,6 +18,15 @@ pub const GIT_COMMIT_ATTRIBUTE: &str = "git_commit";
 pub const GIT_MERGE_ATTRIBUTE: &str = "git_merge";
 /// A hash of the import's prefix. Releases through 0.3.0 set neither it nor `GIT_MERGE_ATTRIBUTE`.
 pub const GIT_PREFIX_ATTRIBUTE: &str = "git_prefix";
+/// Marks the copies with which an imported branch starts, with the hash of its prefix.
+pub const GIT_BRANCH_POINT_ATTRIBUTE: &str = "git_branch_point";
+/// The name of the claim with the commit at which the imported branch of a prefix starts.
+pub const GIT_BRANCH_POINT_CLAIM: &str = "import-branch-point";
+
+/// Returns the value of `GIT_PREFIX_ATTRIBUTE` and `GIT_BRANCH_POINT_ATTRIBUTE`.
+pub fn hash_import_prefix(prefix: &str) -> String {
+    blake3::hash(crate::fold_path(prefix).as_bytes()).to_hex()[..16].into()
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Content {

@@ -20,8 +20,8 @@ mod path_set;
 pub use attributes::Attributes;
 pub use change::{
     Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads,
-    GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE, GIT_PREFIX_ATTRIBUTE, LogDirectives,
-    MERGE_TIME_ATTRIBUTE, Stamp, Version,
+    GIT_BRANCH_POINT_ATTRIBUTE, GIT_BRANCH_POINT_CLAIM, GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE,
+    GIT_PREFIX_ATTRIBUTE, LogDirectives, MERGE_TIME_ATTRIBUTE, Stamp, Version, hash_import_prefix,
 };
 pub use depot_log::{
     ChangeNumber, ClosedTimes, LogEntry, LogHead, LogOperation, NumberQuery, NumberedChange,

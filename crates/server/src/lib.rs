@@ -12,6 +12,7 @@ mod listener;
 mod metrics;
 mod openapi;
 pub mod provision;
+mod purged_imports;
 mod routes;
 mod service;
 mod startup;

@@ -402,9 +402,10 @@ fn list_purge_and_backup_routes() -> Vec<Route> {
         route!(GET "/v1/purges", Admin, purges::list_purges)
             .with_summary("List the purges with their authors and reasons")
             .with_reply(describe_json::<PurgeListReply>()),
-        route!(GET "/v1/purges/existence", Read, purges::check_purge_existence)
-            .with_summary("Tell an import whether any content is purged")
-            .with_reply(describe_json::<PurgeExistenceReply>()),
+        route!(POST "/v1/purges/repository", Read, purges::list_repository_purges)
+            .with_summary("List the purged contents that an import of a git repository must omit")
+            .with_request(describe_json::<RepositoryPurgesRequest>())
+            .with_reply(describe_json::<RepositoryPurgesReply>()),
         route!(POST "/v1/backup/log", Admin, backups::export_log)
             .with_summary("For `deltastore backup`: read a depot log")
             .with_request(BINARY)

@@ -19,6 +19,7 @@ use crate::handlers::reads::ChainVerdicts;
 use crate::handlers::tickets::take_ticket;
 use crate::http::*;
 use crate::metrics::Metrics;
+use crate::purged_imports::PurgedImports;
 use crate::routes::{Access, Handler, Payload, Route, find_route, refuse_request};
 use crate::tags::VerifiedTags;
 use crate::uploads::Uploads;
@@ -40,6 +41,7 @@ pub struct Service {
     pub metrics: Metrics,
     pub chain_verdicts: ChainVerdicts,
     pub verified_tags: VerifiedTags,
+    pub purged_imports: PurgedImports,
 }
 
 /// One authenticated request.
@@ -115,6 +117,7 @@ impl Service {
             admission: Admission::new(&limits),
             chain_verdicts: ChainVerdicts::default(),
             verified_tags: VerifiedTags::default(),
+            purged_imports: PurgedImports::default(),
             uploads: Uploads::new(&limits),
             metrics: Metrics::new(),
             limits,

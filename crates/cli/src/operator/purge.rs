@@ -74,7 +74,12 @@ fn write_versions(versions: &[Version], text: &mut String) {
 }
 
 /// `options` are those that erase what `preview` lists.
-fn describe_outcome(preview: &PurgePreview, purge: Option<&Purge>, options: &str, text: &mut String) {
+fn describe_outcome(
+    preview: &PurgePreview,
+    purge: Option<&Purge>,
+    options: &str,
+    text: &mut String,
+) {
     let verb = match purge {
         None => "This would purge",
         Some(purge) if purge.unconfirmed_nodes.is_empty() => "Purged",
@@ -93,7 +98,9 @@ fn describe_outcome(preview: &PurgePreview, purge: Option<&Purge>, options: &str
         write_versions(&other_copies, text);
     }
     *text += &match purge {
-        None => format!("Nothing was erased. To erase them at every site, for good, use {options}\n"),
+        None => {
+            format!("Nothing was erased. To erase them at every site, for good, use {options}\n")
+        }
         Some(Purge { id, .. }) => format!(
             "Purge {id} is recorded; `deltastore cluster status` shows its erasure at each site.\n\
              Workspaces and backups keep their copies. Run `deltastore backup create` now, since a \
@@ -130,8 +137,12 @@ async fn fetch_log(client: &Client, path: &FilePath) -> anyhow::Result<Vec<Versi
     let log = client.get_log(path, None).await;
     if log.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::NotFound)) {
         let prefix = format!("{path}/");
-        let query =
-            ListQuery { prefix: prefix.clone(), deleted: true, limit: Some(1), ..Default::default() };
+        let query = ListQuery {
+            prefix: prefix.clone(),
+            deleted: true,
+            limit: Some(1),
+            ..Default::default()
+        };
         let page: ListReply = client.query_depot("/v1/list", &prefix, &query).await?;
         anyhow::ensure!(page.files.is_empty(), create_directory_error(&prefix));
     }
@@ -227,7 +238,8 @@ async fn purge_path(
             ambiguity = find_ambiguity(&client, &path, &log, &layout, &preview).await?;
         }
     }
-    let options = digest.as_ref().map_or("--yes".into(), |digest| format!("--digest {digest} --yes"));
+    let options =
+        digest.as_ref().map_or("--yes".into(), |digest| format!("--digest {digest} --yes"));
     let mut purge = None;
     if arguments.yes && ambiguity.is_none() {
         purge = Some(client.purge_contents(&request).await?);
@@ -262,7 +274,11 @@ async fn purge_path(
     let Some(purge) = purge else { return Ok(ExitStatus::Done) };
     Ok(match report_unconfirmed(&purge.unconfirmed_nodes, &layout, "serve the contents") {
         ExitStatus::Done if !is_whole_log || missing_sites.is_empty() => {
-            if kept.is_empty() { ExitStatus::Done } else { ExitStatus::UnmergedHeads }
+            if kept.is_empty() {
+                ExitStatus::Done
+            } else {
+                ExitStatus::UnmergedHeads
+            }
         }
         _ => ExitStatus::OutcomeUnknown,
     })

@@ -1,13 +1,15 @@
 //! The public methods of a node for purges, revocations, backups and restores.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use deltastore_model::api::{
     CatalogResult, ChangeExportRequest, LogExport, LogExportRequest, MembershipChange,
     PurgeDocument, PurgePreview, RestoreRequest, RestoreStatus, RestoredContent, UnconfirmedNodes,
 };
-use deltastore_model::{ChangeRecord, ContentHash, FilePath, Layout, Name, Result, StorageKey};
+use deltastore_model::{
+    ChangeRecord, ContentHash, FilePath, Layout, Name, Result, StorageKey, Version,
+};
 use deltastore_store::{Blob, ContentInfo};
 use tokio::time::Instant;
 
@@ -41,8 +43,23 @@ impl Node {
         self.history.check_current()
     }
 
-    pub async fn has_purges(&self) -> Result<bool> {
-        self.purged.wait_until_loaded().await.map(|()| !self.purged.is_empty())
+    /// Returns the contents that users may no longer read or save.
+    pub fn list_purged_contents(&self) -> BTreeSet<(StorageKey, ContentHash)> {
+        self.purged.list_all()
+    }
+
+    /// Returns the length of `list_purged_contents`.
+    pub fn get_purged_count(&self) -> usize {
+        self.purged.get_count()
+    }
+
+    /// Returns a page of the versions of all depots with one of `hashes`, and the next cursor.
+    pub async fn search_hashes(
+        &self,
+        hashes: BTreeSet<ContentHash>,
+        cursor: Option<&str>,
+    ) -> Result<(Vec<Version>, Option<String>)> {
+        self.catalog_reader.search_hashes(hashes, cursor).await
     }
 
     /// Returns the hashes of the purged contents that this node learned after the first `start_index`.

@@ -87,12 +87,21 @@ pub struct PurgeDocument {
     pub unconfirmed_nodes: UnconfirmedNodes,
 }
 
-/// The reply of `GET /v1/purges/existence`, which needs the import right.
+/// The body of `POST /v1/purges/repository`, which needs the import right and changes nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct PurgeExistenceReply {
-    pub has_purges: bool,
-    /// The distinct values of `PurgeDocument::path` that the token may read.
-    pub paths: Vec<String>,
+#[serde(deny_unknown_fields)]
+pub struct RepositoryPurgesRequest {
+    /// The ids of commits of one git repository, in at most 8 MiB.
+    pub commits: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct RepositoryPurgesReply {
+    /// The size of each content, by hash, that is purged in any import with one of the commits.
+    /// Null while the node is searching; repeat the request then.
+    pub sizes: Option<BTreeMap<ContentHash, u64>>,
+    /// The number of all purged contents. Another number means that `sizes` may have changed.
+    pub purged_count: usize,
 }
 
 /// The reply of `GET /v1/purges`, oldest first.

@@ -24,13 +24,25 @@ async fn find_value(
     Ok(find_first_root(node, path, number).await?.map(|version| version.message.to_string()))
 }
 
+fn create_claim_path(prefix: &PathPrefix, name: &str) -> Result<(ContentHash, FilePath)> {
+    let hash = ContentHash::compute(format!("{}\0{name}", prefix.as_str()).as_bytes());
+    Ok((hash, FilePath::create_system_path(&format!("claims/{hash}"))?))
+}
+
+pub async fn read_claim(
+    node: &Arc<Node>,
+    prefix: &PathPrefix,
+    name: &str,
+) -> Result<Option<String>> {
+    find_value(node, &create_claim_path(prefix, name)?.1, NumberQuery::Last).await
+}
+
 pub async fn claim_value(call: &mut Call) -> HandlerResult {
     call.principal.check_write_any()?;
     let request: ClaimRequest = call.read_json(BODY_BYTES_MAX).await?;
     let (node, prefix) = (&call.service.node, PathPrefix::parse(&request.prefix)?);
     call.principal.check_write_all(&prefix)?;
-    let hash = ContentHash::compute(format!("{}\0{}", prefix.as_str(), request.name).as_bytes());
-    let path = FilePath::create_system_path(&format!("claims/{hash}"))?;
+    let (hash, path) = create_claim_path(&prefix, &request.name)?;
     let mut value = find_value(node, &path, NumberQuery::Last).await?;
     if let (None, Some(proposed_value)) = (&value, request.value) {
         let header = ChangeHeader {

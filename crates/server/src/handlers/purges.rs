@@ -4,14 +4,15 @@ use std::collections::{BTreeSet, HashSet};
 
 use deltastore_cluster::{Node, PurgeTarget};
 use deltastore_model::api::{
-    PurgeExistenceReply, PurgeListReply, PurgePreview, PurgePreviewRequest, PurgeRequest,
+    PurgeListReply, PurgePreview, PurgePreviewRequest, PurgeRequest, RepositoryPurgesReply,
+    RepositoryPurgesRequest,
 };
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, VersionId};
 use hyper::StatusCode;
 
 use crate::http::*;
-use crate::service::Call;
+use crate::service::{Call, Service};
 
 /// Holds the ids of as many versions as one purge may name.
 const BODY_BYTES_MAX: usize = 8 << 20;
@@ -90,14 +91,15 @@ pub async fn list_purges(call: &mut Call) -> HandlerResult {
     reply_json(&PurgeListReply { purges: call.service.node.list_purges().await? })
 }
 
-pub async fn check_purge_existence(call: &mut Call) -> HandlerResult {
+pub async fn list_repository_purges(call: &mut Call) -> HandlerResult {
     call.principal.check_import()?;
-    let (node, mut paths) = (&call.service.node, BTreeSet::new());
-    let has_purges = node.has_purges().await?;
-    if has_purges {
-        paths.extend(node.list_purges().await?.into_iter().map(|purge| purge.path));
-    }
-    // A truncated path can end with a `/`.
-    paths.retain(|path| call.principal.parse_readable(path.trim_end_matches('/')).is_ok());
-    reply_json(&PurgeExistenceReply { has_purges, paths: paths.into_iter().collect() })
+    let RepositoryPurgesRequest { commits } = call.read_json(BODY_BYTES_MAX).await?;
+    let Service { node, purged_imports, .. } = &*call.service;
+    node.wait_until_purges_loaded().await?;
+    let purged_count = node.get_purged_count();
+    let sizes = match commits.is_empty() {
+        true => Some(Default::default()),
+        false => purged_imports.find_contents(node, &commits).await?,
+    };
+    reply_json(&RepositoryPurgesReply { sizes, purged_count })
 }

@@ -351,9 +351,7 @@ fn a_branch_that_is_continued_by_itself_omits_the_purged_contents_of_other_lines
     check_continued_branch("--read=");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the files of the branch")]
 fn a_branch_that_is_continued_by_itself_omits_the_purged_contents_of_hidden_lines() {
     check_continued_branch("--read=game-patch");
 }
@@ -398,6 +396,62 @@ fn an_import_omits_a_purged_content_that_a_user_saved() {
 }
 
 #[test]
+fn a_clone_of_one_branch_omits_a_content_that_was_purged_through_a_copy_of_a_later_branch() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    git.commit_files(&[("main", "0")]);
+    git.run_git("branch patch");
+    let secret = import_leaked_branch(&git);
+    git.files.run_json(&[git.get_arguments(), vec!["--branch", "patch"]].concat(), 0);
+    git.files.run_json(&["branch", "create", "game-release", "copy"], 0);
+    git.files.run_json(&["purge", "copy/key", "--yes"], 0);
+    git.run_git("checkout patch");
+    git.run_git("branch -D main release");
+    git.commit_files(&[("key", secret), ("main", "2")]);
+    let report = git.files.run_json(&["import", "git", ".", "game-patch"], 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["key"]);
+    let listing = git.files.run_json(&["ls", "game-patch/"], 0);
+    assert_eq!(list_fields(&listing["files"], "path"), ["game-patch/main"]);
+}
+
+#[test]
+fn a_purge_in_another_repository_omits_nothing() {
+    let cluster = DevCluster::start(2, 1);
+    let (git, other) = (Repository::create(&cluster), Repository::create(&cluster));
+    other.commit_files(&[("settings", "{}"), ("tool", "1")]);
+    other.files.run_json(&["import", "git", ".", "shared/tools"], 0);
+    git.commit_files(&[("main", "1")]);
+    let arguments = ["import", "git", ".", "shared/game"];
+    git.files.run_json(&arguments, 0);
+    git.files.run_json(&["purge", "shared/tools/settings", "--yes"], 0);
+    git.commit_files(&[("settings", "{}")]);
+    assert_eq!(git.files.run_json(&arguments, 0)["version_count"], 1);
+}
+
+#[test]
+fn a_purge_during_an_import_stops_it_before_it_stores_the_content() {
+    let cluster = DevCluster::start(2, 1);
+    let git = Repository::create(&cluster);
+    let secret = import_leaked_branch(&git);
+    git.commit_files(&[("main", "2")]);
+    git.commit_files(&[("key", secret)]);
+    let purge = git.files.create_command(&["purge", "game-release/key", "--yes"]);
+    let purge = std::sync::Mutex::new(Some(purge));
+    let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+        let is_save = line.starts_with("PUT /v1/files") || line.starts_with("POST /v1/changes");
+        if let Some(mut purge) = purge.lock().unwrap().take_if(|_| is_save) {
+            assert!(purge.output().unwrap().status.success());
+        }
+        Verdict::Forward
+    });
+    let refusal = git.files.use_proxy(&proxy).run_json(&git.get_arguments(), 1);
+    assert_eq!(refusal["error"], "purged");
+    let report = git.files.run_json(&git.get_arguments(), 1);
+    assert_eq!(list_fields(&report["failures"], "path"), ["key"]);
+    assert!(git.files.get_heads("key").is_empty());
+}
+
+#[test]
 fn a_purge_makes_an_import_read_no_unrelated_depot() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);
@@ -413,25 +467,18 @@ fn a_purge_makes_an_import_read_no_unrelated_depot() {
 }
 
 #[test]
-fn a_token_that_hides_a_branch_imports_nothing_once_a_content_is_purged() {
+fn a_token_that_hides_a_branch_omits_its_purged_contents() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);
     import_leaked_branch(&git);
     let arguments = git.get_arguments();
-    let run_with_rights = |rights: &[&str], status| {
-        let token = git.files.create_token(&[&["--import", "--write=game"], rights].concat());
-        git.files.use_token(&token).run_json(&arguments, status)
-    };
+    let hook = git.files.use_token(&git.files.create_token(&["--import", "--write=game"]));
     git.commit_files(&[("main", "2")]);
-    assert_eq!(run_with_rights(&[], 0)["version_count"], 1);
+    assert_eq!(hook.run_json(&arguments, 0)["version_count"], 1);
     git.files.run_json(&["purge", "game-release/key", "--yes"], 0);
-    assert_eq!(run_with_rights(&[], 0)["version_count"], 0);
+    assert_eq!(hook.run_json(&arguments, 0)["version_count"], 0);
     git.run_git("merge --no-edit release");
-    for rights in [&[][..], &["--read=game-release/art"]] {
-        let refusal = run_with_rights(rights, 1);
-        assert!(refusal["message"].as_str().unwrap().contains("`--read game-release/`"));
-    }
-    let report = run_with_rights(&["--read=game-release/"], 1);
+    let report = hook.run_json(&arguments, 1);
     assert_eq!(list_fields(&report["failures"], "path"), ["key"]);
     assert_eq!(
         list_fields(&git.files.run_json(&["ls", "game/"], 0)["files"], "path"),
