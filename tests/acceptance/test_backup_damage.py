@@ -184,7 +184,8 @@ async def test_undone_purge_returns_what_the_backup_has_and_lists_the_rest(tmp_p
         old = await admin.save_file("game/hero", b"old")
         await run_cli(admin, "backup", "create", tmp_path)
         new = await admin.save_file("game/hero", b"new", [old])
-        purge = (await run_cli(admin, "purge", "game/hero", "--yes"))["purge"]
+        digest = (await run_cli(admin, "purge", "game/hero"))["digest"]
+        purge = (await run_cli(admin, "purge", "game/hero", "--digest", digest, "--yes"))["purge"]
         await run_cli(admin, "backup", "create", tmp_path)
         restore = ("backup", "restore", tmp_path, "--undo-purge", purge["id"])
         report = await run_cli(restored, *restore, expected_status=1)

@@ -49,7 +49,7 @@ async def test_import_into_an_empty_depot_keeps_the_number_of_a_time():
     assert number == expected_number
 
 
-@expect_failure("a backup does not know later purges")
+@expect_failure("only the lost cluster knew a purge through HTTP")
 async def test_restore_does_not_serve_a_content_that_was_purged_after_the_backup(tmp_path):
     async with open_setup() as cluster:
         admin = cluster.nodes[0].client

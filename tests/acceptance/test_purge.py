@@ -18,6 +18,7 @@ from operations import (
     open_dev,
     read_batch,
     run_cli,
+    send_json,
     stage_contents,
 )
 

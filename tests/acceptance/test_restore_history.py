@@ -76,16 +76,57 @@ async def test_repeated_purge_does_not_repeat_an_undone_purge(tmp_path):
 async def test_repeated_purge_keeps_a_version_that_was_saved_after_a_restore(tmp_path, has_file):
     async with open_dev() as cluster:
         admin, arguments = cluster.nodes[0].client, ("purge", "game/key", "--yes")
+        other_machine = str(tmp_path / "absent")
         parents = [await admin.save_file("game/key", b"secret")] if has_file else []
         await run_cli(admin, "backup", "create", tmp_path)
         if not has_file:
             await admin.save_file("game/key", b"secret")
         await run_cli(admin, *arguments)
         await erase_nodes(cluster, cluster.nodes)
-        await run_cli(admin, "backup", "restore", tmp_path)
+        await run_cli(admin, "backup", "restore", tmp_path, DELTASTORE_CONFIG_DIR=other_machine)
         clean = await admin.save_file("game/key", b"clean", parents)
         await run_cli(admin, *arguments, expected_status=3)
         await admin.check_version(clean)
+
+
+async def test_restore_applies_the_later_purges_of_its_machine_unless_it_undoes_them(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+
+        async def restore_backup(name, *options):
+            await erase_nodes(cluster, cluster.nodes)
+            await run_cli(admin, "backup", "restore", tmp_path / name, *options)
+
+        leaked = await admin.save_file("game/key", b"secret")
+        clean = await admin.save_file("game/key", b"clean", [leaked])
+        await run_cli(admin, "backup", "create", tmp_path / "first")
+        source = {"copy_path": leaked["path"], "copy_version": leaked["id"]}
+        (await admin.send_save("PUT", "later/key", **source)).get_json(201)
+        purge = (await run_cli(admin, "purge", "later/key", "--yes"))["purge"]
+        await restore_backup("first")
+        for node in cluster.nodes:
+            (await node.client.read_file(leaked["path"], leaked["id"])).check_error(410, "purged")
+            await node.client.check_version(clean)
+        assert (await run_cli(admin, "purge", "--list"))["purges"] == [purge]
+        await run_cli(admin, "backup", "create", tmp_path / "purged")
+
+        await restore_backup("first", "--undo-purge", purge["id"])
+        await admin.check_version(leaked)
+        await run_cli(admin, "backup", "create", tmp_path / "undone")
+        await restore_backup("undone")
+        await admin.check_version(leaked)
+
+
+async def test_restore_ignores_the_purge_of_equal_bytes_in_another_cluster(tmp_path):
+    async with open_dev() as cluster, open_dev() as other:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/key", b"secret")
+        await run_cli(admin, "backup", "create", tmp_path)
+        await other.nodes[0].client.save_file("game/key", b"secret")
+        await run_cli(other.nodes[0].client, "purge", "game/key", "--yes")
+        await erase_nodes(cluster, cluster.nodes)
+        await run_cli(admin, "backup", "restore", tmp_path)
+        await admin.check_version(version)
 
 
 async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(tmp_path):
@@ -129,7 +170,8 @@ async def test_site_of_an_abandoned_history_cannot_rejoin_but_can_be_backed_up(t
 
         # Both histories now have one purged content.
         await admin.save_file("game/secret", b"secret")
-        await run_cli(admin, "purge", "game/secret", "--yes")
+        digest = (await run_cli(admin, "purge", "game/secret"))["digest"]
+        await run_cli(admin, "purge", "game/secret", "--digest", digest, "--yes")
         environment = os.environ | {"DELTASTORE_URL": admin.url, "DELTASTORE_TOKEN": admin.token}
         command = [find_binary(), "cluster", "status"]
 
@@ -238,7 +280,8 @@ async def test_restore_does_not_continue_from_a_copy_with_other_purges(tmp_path)
         await save_change(admin, {"game/key": b"secret", "game/level": b"level"})
         await run_cli(admin, "backup", "create", purged_copy)
         shutil.copytree(purged_copy, unpurged_copy)
-        await run_cli(admin, "purge", "game/key", "--yes")
+        other_machine = str(tmp_path / "config")
+        await run_cli(admin, "purge", "game/key", "--yes", DELTASTORE_CONFIG_DIR=other_machine)
         await run_cli(admin, "backup", "purge", purged_copy, "--yes")
         await erase_nodes(cluster, cluster.nodes)
         await interrupt_restore(admin, purged_copy)

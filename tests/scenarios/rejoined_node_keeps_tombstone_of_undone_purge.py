@@ -9,6 +9,7 @@ With --unmarked the disk does not name the history of its tombstones, as after 0
 """
 
 import os
+import shutil
 import sys
 
 from harness import wait_until, write_file
@@ -47,6 +48,8 @@ def check_promise(is_control):
         require_condition(
             deployment.wait_for_convergence(survivors), "the empty nodes did not start"
         )
+        # As on another machine, which does not know the purge.
+        shutil.rmtree(deployment.root / "config/purges", ignore_errors=True)
         deployment.run_setup("a1", "backup", "restore", "backup")
 
         epoch = deployment.get_layout("a1")["epoch"]

@@ -3,6 +3,7 @@
 --control: `cluster refresh` precedes the installation.
 """
 
+import json
 import os
 import shutil
 
@@ -42,7 +43,8 @@ def find_faults():
             cluster.start_node(name)
         cluster.require_convergence()
         cluster.run_setup("a1", "backup", "restore", "backup")
-        cluster.run_setup("a1", "purge", "game/0", "--yes", "-m", "leak")
+        digest = json.loads(cluster.run_setup("a1", "--json", "purge", "game/0").stdout)["digest"]
+        cluster.run_setup("a1", "purge", "game/0", "--digest", digest, "--yes", "-m", "leak")
         cluster.run_setup("a1", "cluster", "status", "--wait", "60")
         cluster.stop_node("a2")
         cluster.erase_disk("a2")

@@ -10,6 +10,7 @@ mod create;
 mod directory;
 mod disk;
 mod later_purges;
+mod local_purges;
 mod manifest;
 mod purge;
 mod remote;
@@ -19,6 +20,7 @@ pub use check::CheckReport;
 pub use create::CreateReport;
 pub use directory::Backup;
 pub use later_purges::LaterPurges;
+pub use local_purges::{PurgeScope, store_local_purge};
 pub use restore::{RestoreOptions, RestoreReport};
 
 /// Receives a line that describes the work so far.

@@ -11,3 +11,5 @@
 - **Also open.** A tester had a client of 0.3.0 add a branch to a main line that only 0.3.1 had imported. Nothing there shows that release, and searching on every run made each import need all depots of its site. `test_import_omits_a_content_that_was_purged_in_a_later_branch_of_a_release` is expected to fail.
 - **Cost.** Once the cluster has a purge, each run reads the changes of all branches, except their branch points. A run that continues an earlier release's import, or a branch by itself, then also needs the other depots of its site. With a purge, new files are checked out up to twice more.
 - **Test.** The scenario `import_restores_content_purged_in_branch`, `a_squash_of_a_deleted_branch_omits_the_contents_that_were_purged_there`, `purged_bytes_are_omitted_under_another_blob_id`, `a_branch_that_is_continued_by_itself_omits_the_purged_contents_of_other_lines` (its variant `_of_hidden_lines` is expected to fail), `a_purge_makes_an_import_read_no_unrelated_depot`, `a_token_that_hides_a_branch_imports_nothing_once_a_content_is_purged`, and `test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release`, whose last case is expected to fail.
+
+`../../decisions/import-purges.md` replaces the search for branches, and closes both open cases.

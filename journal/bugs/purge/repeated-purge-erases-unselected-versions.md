@@ -13,4 +13,4 @@ A model fixer reproduced two more. After `purge PATH --hash`, a later copy of an
 After `--undo-purge`, the command was a first purge, and erased the clean versions too. The history id has moved from the claim's name into its value, so a claim of an earlier history marks a repetition and selects nothing. The command then exits with 3 and names the options that purge (`test_repeated_purge_does_not_repeat_an_undone_purge`).
 
 **No fix** exists where neither the cluster nor the machine has a record of the first run: after status 1 on another machine, and after a restore of a backup from before that run. Every input then equals that of a first purge, which must erase the whole log.
-`test_repeated_purge_keeps_a_version_that_was_saved_after_a_restore` and one case of `test_repeated_purge_keeps_a_later_version_although_no_site_has_the_first_run` are expected to fail.
+That was wrong: a first purge need not be accepted in that form. `../../decisions/purge-selection.md` replaces all of these rules, and the tests of claims.

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use deltastore_backup::{Backup, CreateReport, LaterPurges, RestoreOptions};
-use deltastore_client::Client;
+use deltastore_client::{Client, Purge};
 use deltastore_model::api::{ClusterReply, VersionDocument, VersionReference};
 use deltastore_model::{ChangeId, Name};
 use serde_json::json;
 
-use super::purge::write_purges;
+use super::purge::{get_purge_directory, write_purges};
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::files::parse_path;
@@ -193,6 +193,14 @@ async fn restore_backup(
         "the backup has a revocation of this token; use another one, or create one with \
          `deltastore token create --dir DIR --user NAME --admin`"
     );
+    if let Ok(directory) = get_purge_directory() {
+        for Purge { id, path, .. } in backup.add_local_purges(&directory)? {
+            print_warning(&format!(
+                "added purge={id} of path={path:?}, which this machine made after the backup; a \
+                 restore applies it, unless it has `--undo-purge {id}`"
+            ));
+        }
+    }
     let report = backup.restore_cluster(&client, &options, &create_reporter()).await?;
     wait_until_ready(&client).await;
     let is_intact = report.damaged_versions.is_empty()

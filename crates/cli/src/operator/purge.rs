@@ -1,7 +1,9 @@
 //! `deltastore purge`.
 
 use std::collections::HashSet;
+use std::path::PathBuf;
 
+use deltastore_backup::{PurgeScope, store_local_purge};
 use deltastore_client::{Client, Purge, PurgePreview, Version};
 use deltastore_model::api::{ListQuery, ListReply, PurgeRequest, UnconfirmedNodes};
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, VersionId, fold_path};
@@ -36,6 +38,11 @@ pub struct PurgeArguments {
     /// List the earlier purges, with their authors and reasons
     #[arg(long, conflicts_with_all = ["path", "versions", "hashes", "digest", "reason", "yes"])]
     list: bool,
+}
+
+/// Returns the directory with the records of the purges that this user has made on this machine.
+pub fn get_purge_directory() -> anyhow::Result<PathBuf> {
+    Ok(crate::login::get_config_directory()?.join("purges"))
 }
 
 pub fn write_purges(purges: &[Purge], text: &mut String) {
@@ -104,7 +111,7 @@ fn describe_outcome(
         Some(Purge { id, .. }) => format!(
             "Purge {id} is recorded; `deltastore cluster status` shows its erasure at each site.\n\
              Workspaces and backups keep their copies. Run `deltastore backup create` now, since a \
-             restore of an earlier backup returns the contents.\n"
+             restore of an earlier backup on another machine returns the contents.\n"
         ),
     };
 }
@@ -242,7 +249,13 @@ async fn purge_path(
         digest.as_ref().map_or("--yes".into(), |digest| format!("--digest {digest} --yes"));
     let mut purge = None;
     if arguments.yes && ambiguity.is_none() {
-        purge = Some(client.purge_contents(&request).await?);
+        let id = purge.insert(client.purge_contents(&request).await?).id;
+        let version_ids = list_ids(&preview.versions);
+        let scope = PurgeScope { history_id: layout.get_history_id(), version_ids };
+        let store = async { store_local_purge(&client, &get_purge_directory()?, id, &scope).await };
+        if let Err(error) = store.await {
+            print_warning(&format!("a restore on this machine will not know the purge: {error:#}"));
+        }
     }
     let PurgePreview { versions, other_copies, missing_sites, .. } = &preview;
     let document = json!({

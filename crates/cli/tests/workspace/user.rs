@@ -98,6 +98,7 @@ impl User {
 
     pub fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = create_command(&self.urls, &self.token, &self.root);
+        command.env("DELTASTORE_CONFIG_DIR", self.root.with_extension("configuration"));
         if self.is_proxied {
             command.env("DELTASTORE_DISCOVER_NODES", "false");
         }
