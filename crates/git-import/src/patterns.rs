@@ -82,13 +82,10 @@ fn convert_attributes(content: &[u8], macros: &Macros) -> Option<Vec<u8>> {
         if pattern.ends_with(' ') {
             pattern.insert(pattern.len() - 1, '\\');
         }
-        let may_name_directory =
-            pattern.rsplit('/').take(1).any(|name| !name.contains('.') || name.ends_with(".*"));
-        text += &match (is_lockable, may_name_directory) {
-            (false, _) => format!("!{pattern}\n"),
-            (true, false) => format!("{pattern}\n"),
+        text += &match is_lockable {
+            false => format!("!{pattern}\n"),
             // In git, the files of a directory do not inherit its attributes.
-            (true, true) => format!("{pattern}\n!{pattern}/\n"),
+            true => format!("{pattern}\n!{pattern}/\n"),
         };
     }
     let header = "# The files with the attribute `lockable` in .gitattributes.\n";
@@ -196,7 +193,8 @@ mod tests {
                           Maps/* lockable=true\nAudio/ lockable\n*.wav lock -lock\n";
         let macros = parse_macros(attributes.as_bytes());
         let text = String::from_utf8(convert_attributes(attributes.as_bytes(), &macros).unwrap());
-        let expected = ["*.umap", "!*.psd", "\\#a b.x\\ ", "Maps/*", "!Maps/*/"];
+        let expected =
+            ["*.umap", "!*.umap/", "!*.psd", "\\#a b.x\\ ", "!\\#a b.x\\ /", "Maps/*", "!Maps/*/"];
         assert_eq!(text.unwrap().lines().skip(1).collect::<Vec<_>>(), expected);
         assert!(convert_attributes(b"*.* lockable", &macros).unwrap().ends_with(b"\n!*.*/\n"));
         assert_eq!(convert_attributes(b"*.png filter=lfs", &macros), None);

@@ -379,8 +379,19 @@ fn an_ignore_file_in_any_encoding_leaves_clones_usable() {
 fn a_file_is_lockable_exactly_if_it_is_in_git() {
     let cluster = DevCluster::start(2, 1);
     let git = Repository::create(&cluster);
-    let paths =
-        ["a.umap", "a.txt", "Maps/a", "Maps/sub/a", "ui/a.umap", "ui/a.psd", "ui/x y", "old/a.wav"];
+    let paths = [
+        "b.umap/a.txt",
+        "b.umap/a.umap",
+        "ui/b.psd/c/a",
+        "a.umap",
+        "a.txt",
+        "Maps/a",
+        "Maps/sub/a",
+        "ui/a.umap",
+        "ui/a.psd",
+        "ui/x y",
+        "old/a.wav",
+    ];
     git.commit_files(&paths.map(|path| (path, path)));
     git.commit_files(&[
         (".gitattributes", "[attr]lock -text lockable\r\n*.umap lock\r\nMaps/* lockable\r\n"),
