@@ -80,7 +80,7 @@ impl Source {
     /// Returns the input, unchecked for changes.
     pub fn open_unguarded(&self) -> io::Result<Arc<dyn ReadAt>> {
         Ok(match &self.origin {
-            Origin::File(path, _) => Arc::new(FileSource::new(File::open(&**path)?)?),
+            Origin::File(path, stat) => Arc::new(FileSource::new(stat.open_file(path)?)?),
             Origin::Memory(bytes) => Arc::new(bytes.clone()),
         })
     }
@@ -88,7 +88,7 @@ impl Source {
     /// Writes the input, unchecked for changes, to `output`, and returns its length.
     pub fn copy_unguarded(&self, output: &mut File) -> io::Result<u64> {
         match &self.origin {
-            Origin::File(path, _) => io::copy(&mut File::open(&**path)?, output),
+            Origin::File(path, stat) => io::copy(&mut stat.open_file(path)?, output),
             Origin::Memory(bytes) => io::copy(&mut &bytes[..], output),
         }
     }
@@ -132,7 +132,7 @@ impl Source {
             }
         };
         let needs_second_read = stat.is_younger_than(TIMESTAMP_RESOLUTION);
-        let file = File::open(path).and_then(FileSource::new);
+        let file = stat.open_file(path).and_then(FileSource::new);
         let file = file.map_err(|error| Error::from_io(path, error))?;
         let (hash, expected) = stat.guard_read(path, file.get_file(), || {
             let hash = consume(&file)?;

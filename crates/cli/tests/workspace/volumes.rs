@@ -94,3 +94,20 @@ fn an_edit_that_keeps_all_metadata_is_found() {
     ann.run_json(&["sync"], 0);
     assert_eq!(ann.read_text("kept"), "new");
 }
+
+#[test]
+fn a_file_that_was_saved_on_tmpfs_is_not_hashed_again() {
+    let (_cluster, _, mut bob) = start_pair(&[]);
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    bob.root = directory.path().into();
+    bob.run_json(&["clone", "game", "."], 0);
+    for byte in [1, 2] {
+        for size in [1000, 600 << 10, 20 << 20] {
+            bob.write_file(&format!("asset-{size}"), vec![byte; size]);
+        }
+        bob.run_json(&["save", "-m", "edit"], 0);
+        let output = run_wrapped(&bob, &["strace", "-f", "-e", "trace=openat"], &["status"]);
+        let trace = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success() && !trace.contains("asset-"), "{trace}");
+    }
+}

@@ -61,6 +61,17 @@ impl FileStat {
         !time.elapsed().is_ok_and(|elapsed| elapsed >= age)
     }
 
+    /// Opens `path`, which has this metadata, so that reading it does not clear `is_unread`.
+    pub(crate) fn open_file(&self, path: &Path) -> io::Result<File> {
+        let file = File::open(path)?;
+        #[cfg(target_os = "linux")]
+        if self.is_unread {
+            // Only the owner may do this. A file that loses the mark is hashed once more.
+            let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::NOATIME);
+        }
+        Ok(file)
+    }
+
     /// Runs `read` on `file`, and fails with `Error::FileChanged` unless the file still has this
     /// metadata afterward.
     pub fn guard_read<T>(
