@@ -12,11 +12,11 @@ mod templates;
 use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 
-use deltastore_client::Error;
+use deltastore_client::{Error, normalize_prefix};
 use deltastore_workspace::commands::{
     self, MergeInputs, MergeTool, ResolveOptions, SaveOptions, StalePolicy, SyncOptions,
 };
-use deltastore_workspace::{Remote, STATE_DIRECTORY, Selection, Workspace};
+use deltastore_workspace::{Remote, STATE_DIRECTORY, Selection, Workspace, find_root};
 use serde_json::json;
 
 use self::arguments::{CloneArguments, InnerCommand, SaveArguments, TargetArguments};
@@ -25,7 +25,7 @@ use self::merge_tool::run_merge_tool;
 pub use self::print::Printer;
 pub use self::session::Session;
 use self::session::run_online;
-use self::templates::Template;
+use self::templates::{Template, write_patterns};
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::output::{ProgressBar, ask_question, can_ask, escape_text};
@@ -54,8 +54,13 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
 }
 
 fn run_init(prefix: &str, templates: &[Template], context: &Context) -> anyhow::Result<ExitStatus> {
+    // The patterns come first, so that `init` can be repeated after a failure.
+    let directory = std::env::current_dir()?;
+    if !templates.is_empty() && find_root(&directory).is_none() {
+        normalize_prefix(prefix)?;
+        write_patterns(&directory, templates)?;
+    }
     let workspace = Workspace::create(Path::new("."), prefix)?;
-    templates.iter().try_for_each(|template| template.write_patterns(workspace.get_root()))?;
     let (prefix, root) = (workspace.get_prefix(), workspace.get_display_root().to_string_lossy());
     context.print(&json!({"prefix": prefix, "root": root}), |text| {
         *text = escape_text(&format!("{root} now tracks {prefix}")) + "\n";

@@ -38,5 +38,6 @@ pub use self::selection::Selection;
 pub use self::state::StateFile;
 pub use self::state::file::{FileMode, FileState, FileValue};
 pub use self::state::pins::Pin;
+pub use self::working_copy::ignore::check_patterns;
 pub use self::working_copy::{Entry, Hasher, Installation, Kind, LocalFile, WorkingCopy};
 pub use self::workspace::{Workspace, find_root};

@@ -1,4 +1,4 @@
-//! Locks, lockable files, and the templates of `init`.
+//! Locks and lockable files.
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -297,30 +297,6 @@ fn patterns_apply_from_above_the_workspace_and_follow_their_changes() {
     }
     ann.write_file(".deltastorelockable", b"\xff\xfe*\0");
     assert!(ann.run_text(&["save", "-m", "invalid"], 1).contains("UTF-16"));
-}
-
-#[test]
-fn init_adds_the_patterns_of_a_tool() {
-    let cluster = DevCluster::start(2, 1);
-    let projects = [
-        ("unreal", "Saved/log", "Content/a.umap"),
-        ("unity", "Library/cache", "Assets/a.unity"),
-        ("godot", ".godot/cache", "a.scn"),
-        ("blender", "a.blend1", "a.blend"),
-    ];
-    for (tool, ignored, lockable) in projects {
-        let user = User::new(&cluster, "a");
-        [".deltastoreignore", "own", ignored, lockable]
-            .iter()
-            .for_each(|path| user.write_file(path, "own"));
-        user.run_json(&["init", tool, "--template", tool], 0);
-        let report = user.run_json(&["save", "-m", "first"], 0);
-        assert_eq!(
-            list_fields(&report["files"], "path"),
-            [".deltastoreignore", ".deltastorelockable", lockable]
-        );
-        assert!(is_read_only(&user, lockable));
-    }
 }
 
 #[cfg(target_os = "linux")]

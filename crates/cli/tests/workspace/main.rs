@@ -36,6 +36,7 @@ mod saves;
 #[cfg(target_os = "linux")]
 mod server_changes;
 mod targets;
+mod templates;
 mod unix;
 mod unmerged_edits;
 mod user;

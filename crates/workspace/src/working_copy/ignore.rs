@@ -38,6 +38,11 @@ fn parse_patterns(bytes: &[u8]) -> io::Result<Vec<Pattern>> {
     Ok(gix_ignore::parse(text.as_bytes(), false).map(|(pattern, ..)| pattern).collect())
 }
 
+/// Fails if a workspace would refuse an ignore or lockable file with the content `bytes`.
+pub fn check_patterns(bytes: &[u8]) -> io::Result<()> {
+    parse_patterns(bytes).map(drop)
+}
+
 impl<'a> IgnoreRules<'a> {
     /// Parses the ignore file of the directory whose folded server path is `prefix`.
     pub fn parse(bytes: &[u8], prefix: &str, parent: Option<&'a Self>) -> io::Result<Self> {
