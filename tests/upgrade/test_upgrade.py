@@ -4,6 +4,7 @@ import gzip
 import inspect
 import os
 import re
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
@@ -135,6 +136,28 @@ def test_released_cluster_opens_whole_after_kills_during_its_first_start(release
         assert [file["path"] for file in files] == ["game/art/scène.gz", "game/art/wall.raw"]
         refusal = current.run_command("ls", "game", status=1, **site | {"token": revoked["token"]})
         assert refusal["error"] == "unauthenticated"
+
+
+@requires_supported_clients
+def test_released_signed_tokens_stay_valid_until_their_user_is_revoked(release, current, tmp_path):
+    for user in ("ada", "bob"):
+        release.run_command("token", "create", "--user", user)
+    arguments = ("token", "create", "--dir", "cluster", "--read", "game", "--user")
+    revoked = release.run_command(*arguments, "bob")["token"]
+    release.run_command("token", "revoke", "--user", "bob")
+    valid = release.run_command(*arguments, "bob")["token"]
+    release.kill_nodes()
+    command = ["faketime", "-f", "+1d", release.binary, *arguments, "ada"]
+    postdated = subprocess.check_output(command, cwd=tmp_path, text=True).strip()
+    current.start_nodes()
+
+    def list_statuses():
+        options = [current.read_connection() | {"token": t} for t in (revoked, valid, postdated)]
+        return [current.run_process("ls", "game", **option).returncode for option in options]
+
+    assert list_statuses() == [1, 0, 0]
+    current.run_command("token", "revoke", "--user", "ada")
+    assert list_statuses() == [1, 0, 1]
 
 
 def test_released_workspace_keeps_its_unsaved_work(release, current, tmp_path):
