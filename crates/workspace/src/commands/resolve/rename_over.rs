@@ -45,13 +45,17 @@ pub async fn rename_over(
             old.file.path
         )))
     };
-    if let (Err(_), Some(previous)) = (&result, previous) {
-        // If this write fails too, the next sync downloads the file.
-        let files = observe_keys(workspace, [&*keys[1]])?.into_iter();
-        let writes =
-            files.filter(|new| new.local.is_none()).map(|new| new.create_write(previous.clone()));
-        let plan = Plan { writes: writes.collect(), ..Plan::default() };
-        execute_plan(workspace, Some(depot), plan).await?;
+    if result.is_err() {
+        let mut files = observe_keys(workspace, keys.iter().map(String::as_str))?;
+        let (old, new) = (files.remove(0), files.remove(0));
+        // A rename between volumes is a copy and a removal.
+        if new.local.is_none() || [old.get_value(), new.get_value()] == [value; 2] {
+            let value = previous.as_ref().and_then(FileState::get_base_value);
+            let target = previous.unwrap_or_else(|| new.file.clone());
+            let writes = vec![new.create_write_from(target, value, WriteSource::Base)];
+            // If this write fails too, the next sync downloads the file.
+            execute_plan(workspace, Some(depot), Plan { writes, ..Plan::default() }).await?;
+        }
     }
     result
 }
