@@ -361,3 +361,24 @@ async fn an_edit_survives_a_new_file_at_the_old_path_of_a_concurrent_rename() {
         "the edit is lost"
     );
 }
+
+#[tokio::test]
+async fn cherry_pick_needs_force_for_an_import_that_recorded_no_merges() {
+    let mut model = create_model(2);
+    model.create_project().await;
+    model.has_faults = false;
+    let [ann, release] = [0, 2].map(|index| model.users[index].clone());
+    ann.files.write_file(PATH, "imported\n".into());
+    model.save_files(&ann, Selection::select_all(), false).await;
+    let attribute = (deltastore_model::GIT_COMMIT_ATTRIBUTE.into(), "1".repeat(40));
+    model.store.borrow_mut().changes[2][0].attributes.extend([attribute]);
+    for is_forced in [false, true] {
+        let pick = release.run_command(Fault::None, async |workspace, depot| {
+            let policy = Default::default();
+            commands::pick_change(workspace, depot, PREFIXES[0], 3.into(), policy, is_forced).await
+        });
+        let error = pick.await.unwrap().err().map(|error| error.to_string());
+        assert_eq!(error.is_none_or(|text| !text.contains("may be a merge")), is_forced);
+        assert_eq!(release.files.read_contents()[PATH] == "imported\n", is_forced);
+    }
+}
