@@ -162,10 +162,11 @@ async fn report_other_heads(client: &Client, saved: &SavedVersion) {
     let Version { path, id, .. } = &saved.version;
     let mut text = format!("warning: {} has other heads:\n", escape_text(path.as_str()));
     let mut options = format!("--parent {id:.SHORT_ID_DIGITS$}");
+    // The save is durable, so a failed look-up must not make the command fail.
+    let heads = client.get_heads(path).await.unwrap_or_default();
     for &head_id in &saved.other_heads {
-        // The save is durable, so a failed look-up must not make the command fail.
-        let head = client.get_version(path, head_id).await;
-        let line = head.map_or_else(|_| head_id.to_string(), |head| describe_version(&head));
+        let head = heads.iter().find(|head| head.id == head_id);
+        let line = head.map_or_else(|| head_id.to_string(), describe_version);
         text += &format!("  {line}\n");
         options += &format!(" --parent {head_id:.SHORT_ID_DIGITS$}");
     }

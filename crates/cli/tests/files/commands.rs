@@ -3,7 +3,8 @@ use std::os::unix::fs::{PermissionsExt, symlink};
 
 use serde_json::Value;
 
-use crate::common::DevCluster;
+use crate::common::proxy::{Proxy, Verdict};
+use crate::common::{DevCluster, create_command};
 use crate::{Outcome, run_command};
 
 #[track_caller]
@@ -131,4 +132,27 @@ fn get_keeps_links_permissions_and_streams() {
     run_command(writer, &["put", "-", "art/b"], 0);
     assert!(reader.wait().unwrap().success());
     assert_eq!(run_at_site(cluster, &["get", "art/b"], 0).stdout, "content");
+}
+
+#[test]
+fn put_describes_all_other_heads_with_one_request() {
+    let cluster = DevCluster::start(2, 1);
+    let directory = cluster.get_directory();
+    let (sender, requests) = std::sync::mpsc::channel();
+    let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+        let _ = sender.send(line.to_owned());
+        Verdict::Forward
+    });
+    fs::write(directory.join("input"), "content").unwrap();
+    let put_root = |message| {
+        let mut command = create_command(&proxy.url, cluster.get_token(), directory);
+        command.env("DELTASTORE_DISCOVER_NODES", "false");
+        let arguments = ["put", "input", "art/a", "--new-root", "-m", message];
+        let warning = run_command(command, &arguments, 0).stderr;
+        let is_file_query = |line: &String| line.starts_with("GET") && line.contains("/art/a");
+        (warning, requests.try_iter().filter(is_file_query).count())
+    };
+    let [.., (warning, query_count)] = ["first", "second", "third", "fourth"].map(put_root);
+    assert!(["first", "second", "third"].iter().all(|text| warning.contains(text)), "{warning}");
+    assert_eq!(query_count, 1);
 }
