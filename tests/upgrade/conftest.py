@@ -1,15 +1,15 @@
 """A cluster that an earlier release has installed, as docs/operator/install.md describes."""
 
+import atexit
 import http.client
 import json
 import os
-import random
 import socket
 import ssl
 import subprocess
 import sys
 import time
-from contextlib import ExitStack, closing, suppress
+from contextlib import closing, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -33,11 +33,13 @@ peer_port = {ports[1]}
 """
 
 
-def open_free_port():
-    """Listen below the ephemeral ports, which any connection could take before a node starts."""
-    while True:
-        with suppress(OSError):
-            return socket.create_server(("127.0.0.1", random.randrange(2000, 10_000)))
+def reserve_port():
+    """Keep a port from concurrent tests until exit. Only a listener with SO_REUSEADDR can share it."""
+    reservation = socket.socket()
+    atexit.register(reservation.close)
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation.getsockname()[1]
 
 
 def wait_for_listener(url):
@@ -53,10 +55,8 @@ def wait_for_listener(url):
 
 def create_topology(directory):
     topology = CONFIG
-    with ExitStack() as stack:
-        for name in NODE_NAMES:
-            servers = [stack.enter_context(open_free_port()) for _ in range(2)]
-            topology += NODE.format(name=name, ports=[item.getsockname()[1] for item in servers])
+    for name in NODE_NAMES:
+        topology += NODE.format(name=name, ports=[reserve_port(), reserve_port()])
     if RELEASE_VERSION != "0.1.0":
         disks = [directory / "disk-1", directory / "disk-2"]
         for disk in disks:

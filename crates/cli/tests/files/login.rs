@@ -1,5 +1,5 @@
 use std::fs;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -23,8 +23,14 @@ fn create_bare_command(directory: &Path) -> Command {
 
 /// Starts two sites of one node that serve HTTPS, and returns the URL of the first.
 fn start_tls_cluster(directory: &Path) -> (String, [NodeProcess; 2]) {
-    let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let ports = listeners.each_ref().map(|listener| listener.local_addr().unwrap().port());
+    // A bound socket keeps its port from concurrent tests, and shares it with the node's listener.
+    let reservations = [(); 4].map(|()| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        socket
+    });
+    let ports = reservations.each_ref().map(|socket| socket.local_addr().unwrap().port());
     let describe_node = |site: &str, ports: &[u16]| {
         format!(
             "[[node]]\nname = '{site}1'\nsite = '{site}'\nhost = '127.0.0.1'\nhttps = true\n\
@@ -36,7 +42,6 @@ fn start_tls_cluster(directory: &Path) -> (String, [NodeProcess; 2]) {
     fs::write(directory.join("topology.toml"), topology).unwrap();
     let arguments = ["cluster", "init", "topology.toml", "--dir", "cluster"];
     run_command(create_bare_command(directory), &arguments, 0);
-    drop(listeners);
     let nodes = ["a1", "b1"].map(|name| {
         let mut command = Command::new(crate::common::BINARY);
         command.current_dir(directory).args([
