@@ -1,7 +1,7 @@
-# The job graph of scripts/test. Each target with a recipe is a job, and make starts them in the
-# order of their first mention, so the longest come first. See journal/decisions/ci.md.
+# The job graph of scripts/test. Each target with a recipe is a job.
+# See journal/decisions/ci.md.
 SHELL := scripts/run-job
-.SHELLFLAGS = $@
+.SHELLFLAGS = $@ $(if $(filter $@,$(BACKGROUND_JOBS)),background,foreground)
 .ONESHELL:
 
 RELEASES := 0.3.0 0.3.1 0.2.0 0.1.0
@@ -9,6 +9,8 @@ UPGRADE_JOBS := $(RELEASES:%=upgrade-%)
 RELEASE_JOBS := $(RELEASES:%=release-%)
 WINDOWS_SHARDS := 1 2 3
 WINDOWS_JOBS := $(WINDOWS_SHARDS:%=windows-%)
+# These compile on the cores that `build` and the tests leave idle.
+BACKGROUND_JOBS := $(RELEASE_JOBS) windows-build macos rust-lint
 
 .PHONY: tests upgrade platforms lint build virtualenv rust doc acceptance scenarios python \
 	independent format benchmarks faults demo windows-build macos rust-lint python-lint \
@@ -19,11 +21,17 @@ upgrade: $(UPGRADE_JOBS)
 platforms: $(WINDOWS_JOBS) macos
 lint: rust-lint python-lint
 
-# Most tests wait for a cluster. Expands to $1 concurrent tests for every 32 cores, and at least $2.
-count_workers = $$((CORE_COUNT * $1 / 32 > $2 ? CORE_COUNT * $1 / 32 : $2))
+# count_workers expands to the number of a suite's concurrent tests, most of which wait for a cluster.
+ifeq ($(IS_LARGE_MACHINE),1)
+# All suites run at once. This one gets $1 workers for every 32 cores.
+count_workers = $$((CORE_COUNT * $1 / 32))
+# Their syncs would saturate a disk, so those that do not test the file system use memory.
+USE_MEMORY := export TMPDIR=/dev/shm
+else
+# One suite runs at a time, with a worker for each core and at least $2.
+count_workers = $$((CORE_COUNT > $2 ? CORE_COUNT : $2))
+endif
 run_pytest = pytest --dist worksteal --numprocesses $(call count_workers,$1,$2)
-# The syncs of concurrent suites saturate a disk, so those that do not test the file system use memory.
-USE_MEMORY := ((CORE_COUNT < 8)) || export TMPDIR=/dev/shm
 export PYTEST_ADDOPTS += --durations=10 --override-ini=tmp_path_retention_policy=failed
 
 # With --all-targets, the binaries have the features of the tests, and nothing is built twice.
@@ -68,27 +76,26 @@ faults: build
 demo: build
 	scripts/demo
 
-# The other builds have a low priority, so that they delay neither `build` nor a running test.
 $(RELEASE_JOBS): release-%:
-	nice -n 19 scripts/build-previous-release $*
+	scripts/build-previous-release $*
 
 $(UPGRADE_JOBS): upgrade-%: release-% build virtualenv
 	$(USE_MEMORY)
 	scripts/test-upgrade $* --dist worksteal --numprocesses $(call count_workers,3,1)
 
 windows-build:
-	nice -n 10 scripts/build-platform windows
+	scripts/build-platform windows
 
 # It waits for the lock of the same target directory anyway.
 macos: windows-build
-	nice -n 19 scripts/build-platform macos
+	scripts/build-platform macos
 
 $(WINDOWS_JOBS): windows-%: windows-build build
 	$(USE_MEMORY)
 	scripts/test-windows $*/$(words $(WINDOWS_SHARDS)) --test-threads $(call count_workers,3,2)
 
 rust-lint:
-	nice -n 19 scripts/lint rust
+	scripts/lint rust
 
 python-lint: virtualenv
-	nice -n 19 scripts/lint python
+	scripts/lint python
