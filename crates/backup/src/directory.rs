@@ -44,7 +44,7 @@ fn create_undecided_name(partition: Partition, time: Timestamp) -> String {
 }
 
 fn lock_directory(path: &Path) -> Result<SystemDisk> {
-    match SystemDisk::open(path) {
+    match SystemDisk::open_backup(path) {
         Err(error) if error.kind() == io::ErrorKind::ResourceBusy => {
             bail!("another process is using the backup in directory={path:?}; wait for it")
         }

@@ -29,6 +29,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes earlier creations, removals and renames durable.
     fn sync_directory(&self) -> io::Result<()>;
     fn get_free_bytes(&self) -> io::Result<u64>;
+    /// Like `get_free_bytes`, but 0 without a free inode. Existing files can then still grow.
+    fn get_new_file_bytes(&self) -> io::Result<u64> {
+        self.get_free_bytes()
+    }
     /// Whether a log with an unreadable last page may give up its records after the checkpoint.
     fn abandons_unreadable_tail(&self) -> bool {
         false

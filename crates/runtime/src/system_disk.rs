@@ -15,8 +15,11 @@ type BlockLoader = ();
 
 const LOCK_FILE_NAME: &str = "LOCK";
 
+type SyncDirectory = fn(&Path) -> io::Result<()>;
+
 pub struct SystemDisk {
     path: PathBuf,
+    sync_directory: SyncDirectory,
     /// The operating system releases the lock when this handle closes or the process ends.
     _lock: File,
     block_loader: Arc<BlockLoader>,
@@ -35,8 +38,28 @@ impl SystemDisk {
     /// Creates the directory `path` if necessary, closes it to other users and locks it against
     /// other processes.
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
+        Self::open_with(path.as_ref(), platform::sync_directory)
+    }
+
+    /// Like `open`, also on a volume that cannot sync a directory, such as some SMB shares. A node
+    /// may not use one, because its acknowledgements rely on that call.
+    pub fn open_backup(path: &Path) -> io::Result<Self> {
+        Self::open_with(path, |path| match platform::sync_directory(path) {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::InvalidInput | io::ErrorKind::Unsupported
+                ) =>
+            {
+                Ok(())
+            }
+            result => result,
+        })
+    }
+
+    fn open_with(path: &Path, sync_directory: SyncDirectory) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        let lock = create_private_directory(&path).and_then(|()| lock_directory(&path));
+        let lock = create_directories(&path, sync_directory).and_then(|()| lock_directory(&path));
         let lock = lock.map_err(|error| {
             let message = format!("cannot open data directory {}: {error}", path.display());
             io::Error::new(error.kind(), message)
@@ -46,7 +69,13 @@ impl SystemDisk {
         if let Err(error) = platform::restrict_directory(&path) {
             tracing::warn!(%error, "cannot make data directory {} private", path.display());
         }
-        Ok(Self { path, _lock: lock, block_loader: Arc::default(), counters: Arc::default() })
+        Ok(Self {
+            path,
+            sync_directory,
+            _lock: lock,
+            block_loader: Arc::default(),
+            counters: Arc::default(),
+        })
     }
 
     /// Returns how many syncs of this directory's files have ended, with or without an error.
@@ -71,6 +100,10 @@ impl SystemDisk {
 
 /// Creates `path` and its missing ancestors durably, for their owner alone.
 pub fn create_private_directory(path: &Path) -> io::Result<()> {
+    create_directories(path, platform::sync_directory)
+}
+
+fn create_directories(path: &Path, sync_directory: SyncDirectory) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let missing = Vec::from_iter(path.ancestors().take_while(|ancestor| !ancestor.is_dir()));
     if let Some(cause) = missing.last().and_then(|outermost| describe_obstacle(outermost)) {
@@ -80,7 +113,7 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
     #[cfg(unix)]
     std::os::unix::fs::DirBuilderExt::mode(&mut builder, 0o700);
     builder.recursive(true).create(&path)?;
-    path.ancestors().skip(1).take(missing.len()).try_for_each(platform::sync_directory)
+    path.ancestors().skip(1).take(missing.len()).try_for_each(sync_directory)
 }
 
 /// Returns what is at `path`, which is no directory.
@@ -163,7 +196,7 @@ impl Disk for SystemDisk {
     fn remove_file(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))?;
         // `sync_directory` is on the path of saves, so it leaves subdirectories alone.
-        self.get_subdirectory(name).map_or(Ok(()), |path| platform::sync_directory(&path))
+        self.get_subdirectory(name).map_or(Ok(()), |path| (self.sync_directory)(&path))
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
@@ -174,11 +207,19 @@ impl Disk for SystemDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
-        platform::sync_directory(&self.path)
+        (self.sync_directory)(&self.path)
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
         fs4::available_space(&self.path)
+    }
+
+    #[cfg(unix)]
+    fn get_new_file_bytes(&self) -> io::Result<u64> {
+        let volume = rustix::fs::statvfs(&self.path)?;
+        // A file system without a limit, such as Btrfs, reports no inodes at all.
+        let has_inode = volume.f_favail > 0 || volume.f_files == 0;
+        Ok(if has_inode { volume.f_bavail * volume.f_frsize } else { 0 })
     }
 }
 

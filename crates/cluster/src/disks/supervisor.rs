@@ -65,7 +65,7 @@ impl Volume {
             label.set_length(0)?;
         }
         label.sync()?;
-        self.free_bytes.store(self.disk.get_free_bytes()?, Ordering::Relaxed);
+        self.free_bytes.store(self.disk.get_new_file_bytes()?, Ordering::Relaxed);
         Ok(())
     }
 }
@@ -167,7 +167,7 @@ impl DiskSupervisor {
         let data_disk = self.data_disk.clone();
         self.run_disk_job(move || {
             volume.label.begin_session(previous.as_ref(), &*volume.disk, &*data_disk)?;
-            volume.free_bytes.store(volume.disk.get_free_bytes()?, Ordering::Relaxed);
+            volume.free_bytes.store(volume.disk.get_new_file_bytes()?, Ordering::Relaxed);
             Ok(volume)
         })
         .await

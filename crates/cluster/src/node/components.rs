@@ -203,7 +203,7 @@ fn create_data_disk(
 ) -> Arc<ContentDisk> {
     let store = Arc::new(Storage::new(executor.clone(), options.name.clone(), store));
     let (volume, free_bytes_min) = (disk.clone(), options.settings.get_reserved_free_bytes());
-    let read_free_bytes = Box::new(move || volume.get_free_bytes().unwrap_or(0));
+    let read_free_bytes = Box::new(move || volume.get_new_file_bytes().unwrap_or(0));
     Arc::new(ContentDisk::new(None, store, read_free_bytes, free_bytes_min))
 }
 
