@@ -25,3 +25,17 @@ which costs one more round only while the depot has unnumbered changes. 700 seed
 blocks of 256 small files.
 
 A vote does not show that its round succeeded, so a replica stores the times that it has answered in a second such file.
+
+## Imports altered answered times
+
+The exception for imports was a wrong answer: `at=2010` gave number 0 before an import, and 1 after it.
+
+| option | flaw |
+|---|---|
+| Apply the shared keys to imports | About a thousand reads, or one listing of all depots, replace the times of every later import. |
+| Refuse `at=T` for a depot without a change | It breaks a build that starts before its first save, and does not cover listings. |
+| **A key for each absent depot, at most 64 in a partition, and 404 beyond that** | A reader can make `at=T` of other empty depots fail, but alters nothing. The file can grow to about 360 kB, by calculation. |
+
+A listing of several depots says something about every name, so no bounded set of keys covers it. There the import keeps its times, and the entry
+`Unlist` keeps the depot out of such listings through the latest listed time. Each answer is permanent, but that listing and the depot's own then differ.
+The shared keys that 0.3.1 stored now apply to imports too, because they do not say which depot was read.

@@ -1,5 +1,6 @@
 """A backup whose files are damaged or unreadable, or lack a purged content."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -7,7 +8,7 @@ from random import Random
 
 import pytest
 
-from cluster import find_binary
+from cluster import compute_hash, find_binary
 from operations import open_dev, run_cli, save_change, send_json
 from test_backup import flip_byte, read_history, restore_in_place
 from test_purge import SECRET, list_files_with
@@ -193,7 +194,21 @@ async def test_undone_purge_returns_what_the_backup_has_and_lists_the_rest(tmp_p
         await restored.check_version(old)
 
 
-async def test_tag_whose_number_names_another_tree_is_an_error(tmp_path):
+def replace_last_numbers(backup, last_numbers):
+    """With None, the manifest becomes one of release 0.3.1."""
+    manifest = json.loads((backup / "backup.json").read_text())
+    manifest["snapshot"]["last_numbers"] = last_numbers
+    if last_numbers is None:
+        del manifest["snapshot"]["last_numbers"]
+        manifest["format_version"] = 2
+    encoding = json.dumps(manifest["snapshot"], separators=(",", ":")).encode()
+    (backup / "backup.json").write_text(json.dumps(manifest | {"checksum": compute_hash(encoding)}))
+
+
+@pytest.mark.parametrize(
+    ("shifts_numbers", "expected"), [(False, (404, "not_found")), (True, (400, "hash_mismatch"))]
+)
+async def test_tag_of_a_lost_or_shifted_number_is_an_error(tmp_path, shifts_numbers, expected):
     async with open_dev() as source, open_dev() as target:
         admin, restored = source.nodes[0].client, target.nodes[0].client
         await admin.save_file("game/notes", b"notes", message="a message to damage")
@@ -202,10 +217,13 @@ async def test_tag_whose_number_names_another_tree_is_an_error(tmp_path):
         await admin.save_file("game/bin/app", b"untested", [tagged])
         await run_cli(admin, "backup", "create", tmp_path)
         flip_byte(tmp_path, b"a message", "catalog-*.log")
+        if shifts_numbers:
+            # A cluster that release 0.3.1 has restored reserves no number.
+            replace_last_numbers(tmp_path, {})
         await run_cli(restored, "backup", "restore", tmp_path, "--allow-damage", expected_status=1)
         assert len((await run_cli(restored, "changes", "game"))["changes"]) == 2
         reply = await restored.send_request("GET", "/v1/tags/release")
-        reply.check_error(400, "hash_mismatch")
+        reply.check_error(*expected)
 
 
 async def test_restore_leaves_out_a_damaged_tag(tmp_path):
@@ -298,3 +316,14 @@ async def test_restore_needs_no_empty_content_of_the_backup(tmp_path):
         await restored.check_version(version)
         await target.wait_until_converged()
         await run_cli(restored, "backup", "create", tmp_path / "next")
+
+
+async def test_backup_works_on_a_volume_that_cannot_sync_a_directory(tmp_path):
+    library, backup = await compile_library("no_directory_sync", tmp_path), tmp_path / "new/backup"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/level", Random(1).randbytes(5_000_000))
+        for command in ("create", "create", "verify"):
+            await run_cli(admin, "backup", command, backup, LD_PRELOAD=str(library))
+        await restore_in_place(cluster, backup)
+        await admin.check_version(version)

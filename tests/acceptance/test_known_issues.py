@@ -9,7 +9,7 @@ from random import Random
 
 import pytest
 
-from cluster import Client, build_target, compute_hash, wait_until
+from cluster import Client, compute_hash, wait_until
 from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json, stage_contents
 from test_backup import restore_in_place
 from test_restore_history import abandon_last_site
@@ -31,22 +31,6 @@ async def open_setup(*options, **topology):
             yield cluster
     except AssertionError as error:
         raise RuntimeError(f"the set-up failed: {error}") from error
-
-
-async def get_number(client, **query):
-    target = build_target("position", prefix="game/", **query)
-    return (await client.send_request("GET", target)).get_json()["number"]
-
-
-@expect_failure("the closed time of a depot without a change does not apply to imports")
-async def test_import_into_an_empty_depot_keeps_the_number_of_a_time():
-    async with open_setup() as cluster:
-        admin, time = cluster.nodes[0].client, "2010-01-01T00:00:00Z"
-        expected_number = await get_number(admin, at=time)
-        await admin.save_file("game/a", b"imported", author="ada", time="2001-01-01T00:00:00Z")
-        assert await get_number(admin) == 1
-        number = await get_number(admin, at=time)
-    assert number == expected_number
 
 
 @expect_failure("only the lost cluster knew a purge through HTTP")

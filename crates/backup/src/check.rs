@@ -82,13 +82,7 @@ impl Backup {
             && (manifest.checksum.is_some() || self.match_unchecked_snapshot(&mut snapshot)?);
         if !is_whole {
             snapshot.position = self.catalog.get_position();
-            let lengths = self.list_log_lengths()?;
-            // The changes after a lost entry get numbers again, and should keep their times.
-            snapshot.closed_times.retain(|&partition, _| {
-                lengths.get(usize::from(partition))
-                    >= snapshot.log_lengths.get(usize::from(partition))
-            });
-            snapshot.log_lengths = lengths;
+            snapshot.log_lengths = self.list_log_lengths()?;
         }
         Ok((snapshot, is_whole))
     }

@@ -327,7 +327,13 @@ impl Backup {
         let missing_sites = BTreeSet::from_iter(
             site_lists.filter(|sites| sites.len() > 1 || is_abandoned).flatten().cloned(),
         );
+        let mut last_numbers = self.catalog.list_last_numbers()?;
         for (partition, page) in pages {
+            for id in page.undecided_entries.iter().flat_map(|entry| entry.list_change_ids()) {
+                let version = self.catalog.get_version(id.get_version_id(0))?;
+                let path = version.context("a copied change is absent")?.entry.path;
+                *last_numbers.entry(path.get_depot().into()).or_default() += 1;
+            }
             history_id = page.history_id;
             unreachable_sites.extend(page.unreachable_sites);
             self.store_undecided_entries(partition, time, &page.undecided_entries)?;
@@ -350,6 +356,7 @@ impl Backup {
             closed_times,
             missing_sites: missing_sites.clone(),
             is_abandoned,
+            last_numbers: Some(last_numbers),
         };
         write_manifest(&*self.disk, Some(snapshot))?;
         self.disk.remove_if_present(SKIPPED_PAGE_MARK_NAME)?;

@@ -11,6 +11,7 @@ mod directory;
 mod disk;
 mod later_purges;
 mod local_purges;
+mod lost_numbers;
 mod manifest;
 mod purge;
 mod remote;

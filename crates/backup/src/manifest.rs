@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use deltastore_model::{ClosedTimes, ContentHash, HistoryId, Name, Partition};
+use deltastore_model::{ChangeNumber, ClosedTimes, ContentHash, HistoryId, Name, Partition};
 use deltastore_runtime::Disk;
 use deltastore_store::LogPosition;
 use jiff::Timestamp;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// In the order in which they are read. They are written in the opposite order.
 pub(crate) const MANIFEST_NAMES: [&str; 2] = ["backup.json", "backup.copy.json"];
 pub(crate) const NEW_MANIFEST_NAME: &str = "backup.json.new";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// The records that a complete run has copied, with all their contents.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -34,6 +34,9 @@ pub(crate) struct Snapshot {
     /// Whether the run read a site that has missed a restore.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_abandoned: bool,
+    /// The highest number that each depot may have given out. Releases through 0.3.1 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_numbers: Option<BTreeMap<String, ChangeNumber>>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -207,7 +207,8 @@ impl Restore<'_> {
         self.send_records(Vec::new(), entries, 0).await
     }
 
-    async fn send_log(&self, partition: Partition) -> Result<()> {
+    /// Returns the head of the restored log.
+    async fn send_log(&self, partition: Partition) -> Result<LogHead> {
         let (mut head, mut stored_head) = (LogHead::default(), LogHead::default());
         let length = self.snapshot.log_lengths[usize::from(partition)];
         while head.length < length {
@@ -229,7 +230,7 @@ impl Restore<'_> {
             stored_head = entry.compute_head();
             self.send_entries(partition, &mut head, vec![entry]).await?;
         }
-        Ok(())
+        Ok(head)
     }
 
     /// Leaves out each tag whose manifest is damaged, because nothing could repair or purge it.
@@ -312,7 +313,7 @@ impl Backup {
         // The stored values, because `check_snapshot` can return the position of this session.
         let stored = read_manifest(&self.path)?.snapshot.context("the backup is incomplete")?;
         let undone_purges = BTreeSet::from_iter(&options.undone_purges);
-        let identity = (stored.time, stored.position, stored.log_lengths, undone_purges);
+        let identity = (stored.time, stored.position, &stored.log_lengths, undone_purges);
         let (time, has_lost_records) = (snapshot.time, !is_whole);
         ensure!(
             is_whole || options.allows_damage,
@@ -376,12 +377,21 @@ impl Backup {
             report(format!("sent {version_count} versions"));
         }
         restore.send_changes(&later_purges, 0).await?;
+        let mut reservations =
+            if is_whole { Default::default() } else { self.plan_reservations(&stored)? };
+        let mut last_entries = Vec::new();
         for partition in PARTITIONS {
-            restore.send_log(partition).await?;
+            let previous = restore.send_log(partition).await?;
+            let operations = reservations.remove(&partition);
+            last_entries.extend(
+                operations.map(|operations| (partition, LogEntry { previous, operations })),
+            );
         }
         for (&partition, times) in &restore.snapshot.closed_times {
             restore.run_step(RestoreStep::CloseTimes(vec![(partition, times.clone())])).await?;
         }
+        // Until this step, an intact copy of the backup can continue the logs.
+        restore.send_records(Vec::new(), last_entries, 0).await?;
         if is_whole && damaged_versions.is_empty() && uncopied_versions.is_empty() {
             restore.send_records(Vec::new(), Vec::new(), COMPLETE_PROGRESS).await?;
         }

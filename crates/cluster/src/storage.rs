@@ -185,6 +185,7 @@ impl<S: Store> Storage<S> {
                 ErrorCode::Purged.with_message(message).into()
             }
             StoreError::Full => Failure::Full(self.node_name.to_string()),
+            StoreError::Lost(cause) => ErrorCode::NotFound.with_message(cause).into(),
             StoreError::InvalidInput(cause) => ErrorCode::InvalidRequest.with_message(cause).into(),
             StoreError::HashMismatch { actual } => {
                 let message = format!("the content has hash={actual}, not the expected one");

@@ -91,6 +91,18 @@ impl Request for ListChangeVersions {
     }
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetUnlistedTime(pub String);
+
+impl Request for GetUnlistedTime {
+    type Handler = Trees;
+    type Reply = Option<i64>;
+
+    async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
+        trees.catalog.access_store(|catalog| catalog.get_unlisted_time_us(&self.0))
+    }
+}
+
 /// Returns two of the numbered changes with these ids, which shows whether the ids are ambiguous.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindChangesById {

@@ -30,6 +30,8 @@ pub enum NumberQuery {
     Last,
     Number(ChangeNumber),
     Change(ChangeId),
+    /// `Last`, once that is at least this number, which a restore may have lost.
+    LastFrom(ChangeNumber),
     /// The last number whose `time_us` is at most this.
     Time(i64),
 }
@@ -52,33 +54,48 @@ impl ClosedTimes {
     /// depot's does, stands for all depots of its partition that have no number.
     pub const NEW_DEPOTS_KEY: &str = "/new";
 
-    /// Closes `depot` through `time_us`. The depots without a change share a few keys, so that the
-    /// names in reads cannot grow this value.
-    pub fn for_depot(depot: &str, has_change: bool, time_us: i64) -> Self {
-        let key = match has_change {
-            true => depot.into(),
-            false if depot.starts_with(Self::NEW_DEPOTS_KEY) => Self::NEW_DEPOTS_KEY.into(),
-            false => Self::compute_shared_key(depot),
-        };
-        Self([(key, time_us)].into())
+    /// Bounds the keys of depots without a change, which any reader can name.
+    const ABSENT_DEPOT_COUNT_MAX: usize = 64;
+
+    /// Closes `depot`, which has a change, through `time_us`.
+    pub fn for_depot(depot: &str, time_us: i64) -> Self {
+        Self([(depot.into(), time_us)].into())
     }
 
-    /// Returns one of four keys that are no depot's name.
-    fn compute_shared_key(depot: &str) -> String {
-        format!("/{}", blake3::hash(&[b"/", depot.as_bytes()].concat()).as_bytes()[0] % 4)
+    /// Like `for_depot` for a depot without a change. Returns `None` if these times have no room for it.
+    pub fn plan_absent_depot(&self, depot: &str, time_us: i64) -> Option<Self> {
+        let [key, _] = Self::compute_absent_keys(depot);
+        let key_count = self.0.keys().filter(|key| key.starts_with('/')).count();
+        if depot.starts_with(Self::NEW_DEPOTS_KEY) {
+            Some(Self::for_depot(Self::NEW_DEPOTS_KEY, time_us))
+        } else if depot.is_empty() {
+            Some(Self::for_depot(depot, time_us))
+        } else {
+            (self.0.contains_key(&key) || key_count < Self::ABSENT_DEPOT_COUNT_MAX)
+                .then(|| Self::for_depot(&key, time_us))
+        }
+    }
+
+    /// Returns the key of `depot` while it has no change, and the one of four shared keys under
+    /// which releases through 0.3.1 stored its time. Neither is a depot's name.
+    fn compute_absent_keys(depot: &str) -> [String; 2] {
+        let hash = blake3::hash(&[b"/", depot.as_bytes()].concat());
+        [format!("/{:.12}", hash.to_hex()), format!("/{}", hash.as_bytes()[0] % 4)]
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// Returns the earliest time of the next number of `depot`. A shared key does not apply to an
-    /// imported change, so that a history imported into a new depot keeps its times.
-    pub fn get_open_time_us(&self, depot: &str, has_change: bool, is_imported: bool) -> i64 {
-        let new_depots = self.0.get(Self::NEW_DEPOTS_KEY).filter(|_| !has_change);
-        let shared = self.0.get(&Self::compute_shared_key(depot)).max(new_depots);
-        let shared = shared.filter(|_| !is_imported);
-        self.0.get(depot).max(shared).map_or(i64::MIN, |time_us| time_us.saturating_add(1))
+    /// Returns the latest time at which `depot` by itself was read.
+    pub fn get_depot_time_us(&self, depot: &str) -> Option<i64> {
+        let [key, shared_key] = Self::compute_absent_keys(depot);
+        [depot, &key, &shared_key].iter().filter_map(|key| self.0.get(*key)).max().copied()
+    }
+
+    /// Returns the latest time at which a listing omitted the depots without a number.
+    pub fn get_listed_time_us(&self) -> Option<i64> {
+        self.0.get(Self::NEW_DEPOTS_KEY).copied()
     }
 
     /// Returns whether a time has risen.
@@ -110,6 +127,12 @@ pub enum LogOperation {
     Close { depot: String, time_us: i64 },
     /// Takes, releases or breaks locks. `time_us` is only shown to users.
     Lock { request: LockRequest, time_us: i64 },
+    /// Records that `depot` had the numbers up to `last_number` at `time_us`, before a restore of a
+    /// damaged backup. Those that it lacks are never given again, and their times have no answer.
+    Reserve { depot: String, last_number: ChangeNumber, time_us: i64 },
+    /// Keeps `depot`, if it has no number, out of the listings of several depots through `time_us`.
+    /// It precedes an imported change with an earlier time, because such a listing has omitted it.
+    Unlist { depot: String, time_us: i64 },
 }
 
 /// The unit of agreement. Its postcard encoding is a stored format.
@@ -133,5 +156,28 @@ impl LogEntry {
             LogOperation::Number { id, .. } => Some(*id),
             _ => None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn absent_depots_are_closed_one_by_one_until_the_limit() {
+        let mut times = ClosedTimes::default();
+        for index in 0..ClosedTimes::ABSENT_DEPOT_COUNT_MAX {
+            assert_eq!(times.get_depot_time_us(&index.to_string()), None);
+            times.merge_times(&times.plan_absent_depot(&index.to_string(), 7).unwrap());
+            assert_eq!(times.get_depot_time_us(&index.to_string()), Some(7));
+        }
+        assert_eq!(times.plan_absent_depot("game", 8), None);
+        assert!(["0", "", "/new1"].iter().all(|depot| times.plan_absent_depot(depot, 8).is_some()));
+    }
+
+    #[test]
+    fn shared_keys_of_earlier_releases_still_close_a_depot() {
+        let times = ClosedTimes((0..4).map(|index| (format!("/{index}"), 7)).collect());
+        assert_eq!(times.get_depot_time_us("game"), Some(7));
     }
 }

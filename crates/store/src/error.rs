@@ -12,6 +12,9 @@ pub type Result<T, E = StoreError> = std::result::Result<T, E>;
 pub enum StoreError {
     #[error("the item is not stored on this node")]
     NotFound,
+    /// A restore of a damaged backup has lost the number or the time that a query names.
+    #[error("{0}")]
+    Lost(String),
     #[error("the base of the delta is absent or damaged on this node")]
     MissingBase,
     #[error("the content is purged")]

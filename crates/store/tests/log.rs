@@ -288,9 +288,9 @@ fn encode_segment_start(address: u64, format_version: u8) -> Vec<u8> {
 #[test]
 fn newer_segment_version_is_refused() {
     let disk = MemoryDisk::new(0).mount();
-    disk.open_file(FIRST_SEGMENT).unwrap().write_all_at(&encode_segment_start(0, 5), 0).unwrap();
+    disk.open_file(FIRST_SEGMENT).unwrap().write_all_at(&encode_segment_start(0, 6), 0).unwrap();
     let error = Log::open(disk, "test", SEGMENT_BYTES, 0).err().unwrap();
-    assert!(error.to_string().contains("format_version=5"), "{error}");
+    assert!(error.to_string().contains("format_version=6"), "{error}");
 }
 
 #[test]
@@ -304,7 +304,7 @@ fn first_append_to_a_version_1_log_starts_a_segment_of_the_current_version() {
         log.sync().unwrap();
         assert_eq!(log.list_sealed_segments().len(), 1);
         let location = log.locate(address).unwrap();
-        let expected = encode_segment_start(address - location.offset, 4);
+        let expected = encode_segment_start(address - location.offset, 5);
         let mut actual = vec![0; expected.len()];
         location.file.read_exact_at(&mut actual, 0).unwrap();
         assert_eq!(actual, expected);
@@ -431,6 +431,27 @@ fn abandoned_unreadable_tail_keeps_the_records_before_the_checkpoint() {
     disk.clear_unreadable_ranges();
     let (actual, damage_count) = scan_log(&open_log(&disk));
     assert_eq!((actual.len(), damage_count), (records.len() + 2, 0));
+}
+
+/// No recovery can report the second history as damage without reporting the first, which is an
+/// ordinary power cut. See `journal/bugs/storage/damaged-last-batch.md`.
+#[test]
+fn torn_write_and_damage_after_a_sync_leave_the_same_bytes() {
+    let [torn, damaged] = [false, true].map(|is_synced| {
+        let disk = MemoryDisk::new(0);
+        let log = open_log(&disk);
+        log.append(&[b"first"]).and_then(|_| log.sync()).unwrap();
+        log.append(&[&[1; 2048]]).unwrap();
+        if is_synced {
+            log.sync().unwrap();
+            disk.restore_snapshot(&disk.take_snapshot());
+        }
+        // One sector of the batch has not reached the medium, or is lost after the sync.
+        let file = disk.mount().open_file(FIRST_SEGMENT).unwrap();
+        file.write_all_at(&[0; 512], 1024).and_then(|()| file.sync()).unwrap();
+        disk.take_snapshot()
+    });
+    assert!(torn == damaged);
 }
 
 /// Without its watermark, the batch has the bytes of a torn tail. Only a second sync for each

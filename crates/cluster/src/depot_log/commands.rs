@@ -157,11 +157,20 @@ impl SubmitCommand {
                 || Outcome::Ok(log.catalog.access_store(find)?.is_some_and(|last| last.number > 0));
             loop {
                 let had_change = has_change()?;
-                let closed_times = ClosedTimes::for_depot(depot, had_change, *time_us);
+                let closed_times = match had_change {
+                    true => Some(ClosedTimes::for_depot(depot, *time_us)),
+                    false => {
+                        log.catalog.get_closed_times(partition).plan_absent_depot(depot, *time_us)
+                    }
+                };
+                let is_closed = closed_times.is_some();
+                let closed_times = closed_times.unwrap_or_default();
                 let head = log.propose_operation(target, Vec::new(), None, closed_times).await?;
                 // Only the round has made this replica's log current.
                 if had_change || !has_change()? {
-                    return Ok(head);
+                    let message = format!("depot={depot:?} has no change; check its name");
+                    let error = ErrorCode::NotFound.with_message(message);
+                    return is_closed.then_some(head).ok_or(error.into());
                 }
             }
         };

@@ -52,20 +52,26 @@ fn limit_time(change_time_us: i64, now_us: i64) -> i64 {
     change_time_us.min(now_us)
 }
 
-/// Returns the earliest time that `closed_times` leave for the stored change `id`.
+/// Returns the earliest time that `closed_times` leave for the stored change `id`, and the operation
+/// that must precede its number.
 fn find_open_time_us(
     catalog: &Catalog,
     closed_times: &ClosedTimes,
     id: ChangeId,
-) -> Result<i64, StoreError> {
+) -> Result<(i64, Option<LogOperation>), StoreError> {
     if closed_times.is_empty() {
-        return Ok(i64::MIN);
+        return Ok((i64::MIN, None));
     }
     let version = catalog.get_version(id.get_version_id(0))?.ok_or(StoreError::NotFound)?;
-    let is_imported = version.authored_time_us.is_some();
     let depot = version.entry.path.get_depot();
     let last = catalog.find_numbered_change(depot, NumberQuery::Last)?;
-    Ok(closed_times.get_open_time_us(depot, last.is_some_and(|last| last.number > 0), is_imported))
+    let mut listed_time_us =
+        closed_times.get_listed_time_us().filter(|_| last.is_none_or(|last| last.number == 0));
+    // Otherwise one listing of all depots would replace the times of every later import.
+    let unlisting = (listed_time_us.take_if(|_| version.authored_time_us.is_some()))
+        .map(|time_us| LogOperation::Unlist { depot: depot.into(), time_us });
+    let closed_time_us = closed_times.get_depot_time_us(depot).max(listed_time_us);
+    Ok((closed_time_us.map_or(i64::MIN, |time_us| time_us.saturating_add(1)), unlisting))
 }
 
 /// Returns the depot and the id that identify the lock request in `operation`.
@@ -349,16 +355,21 @@ impl Leader {
                     break;
                 }
                 let release = catalog.create_release(id)?;
-                byte_count += compute_encoded_size(&(id, &release));
-                effects.push((find_open_time_us(catalog, &closed_times, id)?, release));
+                let open_time @ (_, unlisting) = &find_open_time_us(catalog, &closed_times, id)?;
+                byte_count += compute_encoded_size(&(id, &release))
+                    + unlisting.as_ref().map_or(0, compute_encoded_size);
+                effects.push((open_time.clone(), release));
             }
             Ok((effects, plan))
         };
         let (effects, plan) = log.catalog.run_job(false, plan_numbers).await?;
         let Some(now_us) = log.proposer.estimate_time_us(&view) else { return Ok(false) };
         let mut operations = Vec::new();
-        for (&(id, time_us), (open_time_us, release)) in plan.changes.iter().zip(effects) {
+        for (&(id, time_us), ((open_time_us, unlisting), release)) in
+            plan.changes.iter().zip(effects)
+        {
             let time_us = limit_time(time_us, now_us).max(open_time_us);
+            operations.extend(unlisting);
             operations.push(LogOperation::Number { id, time_us });
             operations.extend(release.map(|request| LogOperation::Lock { request, time_us }));
         }

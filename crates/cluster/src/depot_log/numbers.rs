@@ -88,7 +88,7 @@ type Located = (Arc<Peer>, NumberedChange);
 
 fn create_absence_failure(depot: &str, query: NumberQuery) -> Failure {
     let subject = match query {
-        NumberQuery::Number(number) => number.to_string(),
+        NumberQuery::Number(number) | NumberQuery::LastFrom(number) => number.to_string(),
         NumberQuery::Change(id) => id.to_string(),
         NumberQuery::Last | NumberQuery::Time(_) => return Failure::Restarted,
     };
@@ -178,7 +178,7 @@ impl DepotLog {
             let command = match query {
                 NumberQuery::Last => Command::Refresh(Vec::new()),
                 // An acknowledged save may be about to get this number.
-                NumberQuery::Number(_) => {
+                NumberQuery::Number(_) | NumberQuery::LastFrom(_) => {
                     Command::NumberDepot { depot: depot.into(), close_time_us: None }
                 }
                 NumberQuery::Change(id) => Command::NumberChange(id),

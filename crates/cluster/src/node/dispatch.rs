@@ -38,7 +38,8 @@ use crate::save::{AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, St
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
-    CompareTrees, FindChangesById, HasUnnumbered, ListChangeVersions, SearchChanges, SelectNumbered,
+    CompareTrees, FindChangesById, GetUnlistedTime, HasUnnumbered, ListChangeVersions,
+    SearchChanges, SelectNumbered,
 };
 
 macro_rules! define_request_kinds {
@@ -133,6 +134,7 @@ define_request_kinds! {
     83 => FindChangesById at trees,
     84 => HasUnnumbered at trees,
     88 => SelectNumbered at trees,
+    89 => GetUnlistedTime at trees,
     100 => AnnounceRecords at announcer,
     101 => SearchHashes at catalog_reader,
     102 => ExportLog at catalog_reader,

@@ -15,7 +15,9 @@ use tokio::time::Instant;
 use super::Node;
 use crate::api::{FeedPage, ListPage, ListRequest};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
-use crate::trees::{CompareTrees, ListChangeVersions, SearchChanges, SelectNumbered};
+use crate::trees::{
+    CompareTrees, GetUnlistedTime, ListChangeVersions, SearchChanges, SelectNumbered,
+};
 
 impl Node {
     /// Like `list_files`, within `paths`. With `directory_depth`, it lists only the first file below
@@ -58,8 +60,18 @@ impl Node {
 
     pub async fn search_changes(&self, filter: ChangeFilter) -> Result<ChangePage> {
         let (depot, number) =
-            (filter.depot.clone(), NumberQuery::Number(filter.numbers.end.saturating_sub(1)));
+            (filter.depot.clone(), NumberQuery::LastFrom(filter.numbers.end.saturating_sub(1)));
         self.trees.call_replica(&depot, number, SearchChanges(filter)).await
+    }
+
+    /// Returns the time through which listings of several depots omit `depot`, which has `number`.
+    pub async fn get_unlisted_time_us(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+    ) -> Result<Option<i64>> {
+        let request = GetUnlistedTime(depot.into());
+        self.trees.call_replica(depot, NumberQuery::Number(number), request).await
     }
 
     /// Returns change `number` with up to `limit` versions in both `range` and `readable_paths`,

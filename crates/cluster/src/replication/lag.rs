@@ -48,6 +48,8 @@ impl Request for MeasureLag {
                 for operation in entries.iter().flat_map(|entry| &entry.operations) {
                     let (LogOperation::Number { time_us, .. }
                     | LogOperation::Close { time_us, .. }
+                    | LogOperation::Reserve { time_us, .. }
+                    | LogOperation::Unlist { time_us, .. }
                     | LogOperation::Lock { time_us, .. }) = *operation;
                     lag_us = now_us.saturating_sub(time_us).max(lag_us);
                 }

@@ -22,7 +22,12 @@ const DEPOT_CONCURRENCY: usize = 32;
 pub type DepotNumbers = BTreeMap<String, ChangeNumber>;
 
 /// Returns the number of `time`, once every later listing at this site includes its files.
-async fn find_listed_number(node: &Node, depot: &str, time: Timestamp) -> Result<ChangeNumber> {
+async fn find_listed_number(
+    node: &Node,
+    prefix: &PathPrefix,
+    depot: &str,
+    time: Timestamp,
+) -> Result<ChangeNumber> {
     let query = NumberQuery::Time(time.as_microsecond());
     let number = node.find_numbered_change(depot, query).await?.number;
     if node.find_quorum_number(depot).await?.number < number {
@@ -30,7 +35,10 @@ async fn find_listed_number(node: &Node, depot: &str, time: Timestamp) -> Result
             format!("this site has yet to apply change={number} of depot={depot:?}; retry");
         return Err(ErrorCode::Unavailable.with_message(message));
     }
-    Ok(number)
+    let is_unlisted = number > 0
+        && prefix.get_depot().is_none()
+        && node.get_unlisted_time_us(depot, number).await? >= Some(time.as_microsecond());
+    Ok(if is_unlisted { 0 } else { number })
 }
 
 /// Returns the number of `time` in each depot of `prefix`, or `None` if the cluster's time is before
@@ -41,7 +49,7 @@ pub async fn find_depot_numbers(
     time: Timestamp,
 ) -> Result<Option<DepotNumbers>> {
     let find_number = |depot: String| async move {
-        find_listed_number(node, &depot, time).await.map(|number| (depot, number))
+        find_listed_number(node, prefix, &depot, time).await.map(|number| (depot, number))
     };
     let find_numbers = async {
         let mut depots = node.list_depots(prefix).await?;
@@ -93,7 +101,7 @@ pub async fn list_files_at(
     time: Timestamp,
     mut numbers: DepotNumbers,
 ) -> Result<(Vec<FileDocument>, Option<String>)> {
-    let node = &service.node;
+    let (node, prefix) = (&service.node, &request.prefix);
     let (paths, next_cursor) = loop {
         let request = ListRequest { includes_deleted: true, ..request.clone() };
         let page = node.list_files_within(request, readable_paths.clone(), None).await?;
@@ -101,7 +109,7 @@ pub async fn list_files_at(
         let known_count = numbers.len();
         for depot in paths.iter().map(FilePath::get_depot) {
             if !numbers.contains_key(depot) {
-                numbers.insert(depot.into(), find_listed_number(node, depot, time).await?);
+                numbers.insert(depot.into(), find_listed_number(node, prefix, depot, time).await?);
             }
         }
         // Finding a number may fetch changes, and so add files to this page.

@@ -27,7 +27,9 @@ impl DepotHistory {
     /// Returns whether an earlier answer shows that `query` has one.
     fn has_answer(&self, query: NumberQuery) -> bool {
         match query {
-            NumberQuery::Number(number) => number <= self.get_last_number(),
+            NumberQuery::Number(number) | NumberQuery::LastFrom(number) => {
+                number <= self.get_last_number()
+            }
             NumberQuery::Change(id) => {
                 self.saves.iter().any(|save| save.0 == id)
                     || self.numbers.values().any(|(change, _)| change.id == id)
@@ -69,6 +71,7 @@ impl World {
         count_event("numbers read");
         log.get_depot(depot).observe_number(change);
         let is_match = match query {
+            NumberQuery::LastFrom(number) => change.number >= number,
             NumberQuery::Last => true,
             NumberQuery::Number(number) => change.number == number,
             NumberQuery::Change(id) => change.id == id,

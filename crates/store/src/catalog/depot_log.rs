@@ -78,7 +78,7 @@ impl Transaction<'_> {
             }
         }
         for (depot, state) in &self.depots {
-            self.batch.put_unordered(&keys::create_depot_key(depot), &encode_value(state));
+            self.batch.put(&keys::create_depot_key(depot), &encode_value(state));
         }
         self.tables.index.write(self.batch, log_end);
     }
@@ -140,6 +140,15 @@ impl Writer<'_> {
                 }
                 LogOperation::Close { depot, time_us } => {
                     transaction.close_depot(depot, *time_us)?
+                }
+                LogOperation::Reserve { depot, last_number, time_us } => {
+                    transaction.reserve_numbers(depot, *last_number, *time_us)?
+                }
+                LogOperation::Unlist { depot, time_us } => {
+                    let state = transaction.load_depot(depot)?;
+                    if state.last.number == 0 {
+                        state.unlisted_time_us = state.unlisted_time_us.max(Some(*time_us));
+                    }
                 }
                 LogOperation::Lock { request, time_us } => {
                     transaction.apply_lock_request(request, *time_us)?;

@@ -174,9 +174,11 @@ pub(super) fn create_change_id_key(depot: &str, id: ChangeId, number: ChangeNumb
     concatenate(&[b"i", depot.as_bytes(), b"/", id_prefix, &encode_address(number)])
 }
 
+pub(super) const DEPOT_TABLE: &[u8] = b"Z";
+
 /// -> the `DepotState`.
 pub(super) fn create_depot_key(depot: &str) -> IndexBytes {
-    concatenate(&[b"Z", depot.as_bytes()])
+    concatenate(&[DEPOT_TABLE, depot.as_bytes()])
 }
 
 /// -> the `Lock` that is held.

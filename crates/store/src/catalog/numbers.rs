@@ -1,5 +1,6 @@
 //! The numbers of each depot's changes, with their times and digests.
 
+use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use deltastore_model::{
@@ -11,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::depot_log::{Transaction, encode_value};
 use super::tables::Tables;
 use super::{Catalog, keys};
-use crate::Result;
 use crate::index::IndexBytes;
+use crate::{Result, StoreError};
 
 /// One number of a depot, with addresses in this replica's log. The default value is number 0.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -44,11 +45,60 @@ impl NumberRow {
     }
 }
 
+/// Numbers that a restore has lost. They have no rows.
+#[derive(Serialize, Deserialize)]
+struct NumberGap {
+    numbers: Range<ChangeNumber>,
+    /// The lost changes may have had any time from that of the number before them to this.
+    time_us: i64,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct DepotState {
     pub last: NumberRow,
     /// The earliest time of the next number, if there is a bound. Earlier times are closed.
     open_time_us: Option<i64>,
+    /// Ascending and disjoint.
+    gaps: Vec<NumberGap>,
+    /// See `LogOperation::Unlist`.
+    pub unlisted_time_us: Option<i64>,
+}
+
+impl DepotState {
+    fn get_next_number(&self) -> ChangeNumber {
+        (self.last.number + 1).max(self.gaps.last().map_or(0, |gap| gap.numbers.end))
+    }
+
+    /// Returns `numbers` without the lost ones at either end.
+    pub fn trim_numbers(&self, numbers: Range<ChangeNumber>) -> Range<ChangeNumber> {
+        let Range { mut start, mut end } = numbers;
+        for gap in &self.gaps {
+            start = if gap.numbers.contains(&start) { gap.numbers.end } else { start };
+        }
+        for gap in self.gaps.iter().rev() {
+            end =
+                if gap.numbers.contains(&end.saturating_sub(1)) { gap.numbers.start } else { end };
+        }
+        start.min(end)..end
+    }
+
+    /// Fails if `is_lost` accepts a gap, which then holds `subject`.
+    fn check_gaps(
+        &self,
+        subject: impl Fn() -> String,
+        is_lost: impl Fn(&NumberGap) -> bool,
+    ) -> Result<()> {
+        let Some(NumberGap { numbers, .. }) = self.gaps.iter().find(|gap| is_lost(gap)) else {
+            return Ok(());
+        };
+        Err(StoreError::Lost(format!(
+            "{} is lost: a damaged backup was restored without the changes {} to {}; use another \
+             number from `deltastore changes`",
+            subject(),
+            numbers.start,
+            numbers.end - 1
+        )))
+    }
 }
 
 pub(super) struct LocatedChange {
@@ -82,10 +132,11 @@ impl Transaction<'_> {
             return Ok(false);
         }
         let depot = change.first_path.get_depot();
-        let DepotState { last, open_time_us } = self.load_depot(depot)?;
+        let state = self.load_depot(depot)?;
+        let (number, DepotState { last, open_time_us, .. }) = (state.get_next_number(), state);
         let time_us = time_us.max(open_time_us.unwrap_or(i64::MIN));
         let row = NumberRow {
-            number: last.number + 1,
+            number,
             change_address: change.address,
             as_of: last.as_of.max(change.last_version_address + 1),
             time_us,
@@ -101,6 +152,22 @@ impl Transaction<'_> {
         }
         self.batch.delete(&keys::create_unnumbered_key(partition, change.address));
         Ok(true)
+    }
+
+    /// See `LogOperation::Reserve`.
+    pub(super) fn reserve_numbers(
+        &mut self,
+        depot: &str,
+        last_number: ChangeNumber,
+        time_us: i64,
+    ) -> Result<()> {
+        let state = self.load_depot(depot)?;
+        let numbers = state.get_next_number()..last_number.saturating_add(1);
+        if numbers.is_empty() {
+            return Ok(());
+        }
+        state.gaps.push(NumberGap { numbers, time_us });
+        self.close_depot(depot, time_us)
     }
 
     pub(super) fn close_depot(&mut self, depot: &str, time_us: i64) -> Result<()> {
@@ -138,8 +205,23 @@ impl Tables {
         self.get_value(&keys::create_change_number_key(change_address))
     }
 
-    fn get_depot_state(&self, depot: &str) -> Result<DepotState> {
-        Ok(self.get_value(&keys::create_depot_key(depot))?.unwrap_or_default())
+    fn decode_depot_state(&self, bytes: &[u8]) -> Result<DepotState> {
+        // Releases through 0.3.1 wrote neither of the last two fields, whose defaults are one zero each.
+        self.decode_value(&[bytes, &[0; 2]].concat())
+    }
+
+    pub(super) fn get_depot_state(&self, depot: &str) -> Result<DepotState> {
+        let bytes = self.index.get(&keys::create_depot_key(depot))?;
+        bytes.map_or_else(|| Ok(DepotState::default()), |bytes| self.decode_depot_state(&bytes))
+    }
+
+    /// Returns the first row from `number` on, which must not exceed the last.
+    pub(super) fn get_next_number_row(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+    ) -> Result<NumberRow> {
+        self.require(self.list_number_rows(depot, number..ChangeNumber::MAX, 1)?.pop())
     }
 
     pub(super) fn get_last_number_row(&self, depot: &str) -> Result<NumberRow> {
@@ -164,10 +246,16 @@ impl Tables {
         depot: &str,
         number: ChangeNumber,
     ) -> Result<Option<NumberRow>> {
-        match number {
-            0 => Ok(Some(NumberRow::default())),
-            _ => Ok(self.list_number_rows(depot, number..number.saturating_add(1), 1)?.pop()),
+        let row = match number {
+            0 => Some(NumberRow::default()),
+            _ => self.list_number_rows(depot, number..number.saturating_add(1), 1)?.pop(),
+        };
+        if row.is_none() {
+            let subject = || format!("change={number} of depot={depot:?}");
+            self.get_depot_state(depot)?
+                .check_gaps(subject, |gap| gap.numbers.contains(&number))?;
         }
+        Ok(row)
     }
 
     fn find_row_of_change(&self, depot: &str, id: ChangeId) -> Result<Option<NumberRow>> {
@@ -192,13 +280,19 @@ impl Tables {
         }
         let (mut found, mut end) = (NumberRow::default(), state.last.number + 1);
         while found.number + 1 < end {
-            let row = self.require(self.get_number_row(depot, found.number.midpoint(end))?)?;
+            let middle = found.number.midpoint(end);
+            let row = self.get_next_number_row(depot, middle)?;
             if row.time_us <= time_us {
                 found = row;
             } else {
-                end = row.number;
+                end = middle;
             }
         }
+        let subject = || format!("the tree of depot={depot:?} at that time");
+        state.check_gaps(subject, |gap| {
+            time_us <= gap.time_us
+                && state.trim_numbers(0..gap.numbers.start).end == found.number + 1
+        })?;
         Ok(Some(found))
     }
 
@@ -213,8 +307,8 @@ impl Tables {
 }
 
 impl Catalog {
-    /// Returns `None` if the applied entries do not answer `query`. Except for `Last`, an answer
-    /// is final.
+    /// Returns `None` if the applied entries do not answer `query`. Except for `Last` and
+    /// `LastFrom`, an answer is final.
     pub fn find_numbered_change(
         &self,
         depot: &str,
@@ -223,11 +317,32 @@ impl Catalog {
         let (_session, tables) = (self.enter_session()?, &self.tables);
         let row = match query {
             NumberQuery::Last => Some(tables.get_last_number_row(depot)?),
+            NumberQuery::LastFrom(number) => {
+                Some(tables.get_last_number_row(depot)?).filter(|row| row.number >= number)
+            }
             NumberQuery::Number(number) => tables.get_number_row(depot, number)?,
             NumberQuery::Change(id) => tables.find_row_of_change(depot, id)?,
             NumberQuery::Time(time_us) => tables.find_row_at_time(depot, time_us, false)?,
         };
         row.map(|row| tables.describe_row(row)).transpose()
+    }
+
+    /// See `LogOperation::Unlist`. Fails with `NotFound` if `depot` has no number.
+    pub fn get_unlisted_time_us(&self, depot: &str) -> Result<Option<i64>> {
+        let _session = self.enter_session()?;
+        let state = self.tables.get_depot_state(depot)?;
+        (state.last.number > 0).then_some(state.unlisted_time_us).ok_or(StoreError::NotFound)
+    }
+
+    /// Returns the highest number that each depot has given out, also if a restore has lost it.
+    pub fn list_last_numbers(&self) -> Result<BTreeMap<String, ChangeNumber>> {
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let mut numbers = BTreeMap::new();
+        for (key, value) in tables.index.scan_prefix(keys::DEPOT_TABLE, usize::MAX)? {
+            let depot = tables.require(str::from_utf8(&key[keys::DEPOT_TABLE.len()..]).ok())?;
+            numbers.insert(depot.into(), tables.decode_depot_state(&value)?.get_next_number() - 1);
+        }
+        Ok(numbers)
     }
 
     /// Answers `NumberQuery::Time` for a time that the caller knows to be closed as of the applied

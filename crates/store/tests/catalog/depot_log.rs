@@ -299,8 +299,7 @@ fn broken_lock_is_listed_until_its_owner_releases_it() {
 
 #[test]
 fn one_write_stores_the_staged_closed_times_of_all_partitions() {
-    let (disk, times) =
-        (MemoryDisk::new(0), deltastore_model::ClosedTimes::for_depot("game", true, 7));
+    let (disk, times) = (MemoryDisk::new(0), deltastore_model::ClosedTimes::for_depot("game", 7));
     let (catalog, partitions) = (Catalog::open(disk.mount(), OPTIONS, 1).unwrap(), [0, 1, 2]);
     partitions.iter().for_each(|&partition| catalog.stage_closed_times(partition, &times));
     assert!(!catalog.has_closed_times(0, &times));

@@ -110,7 +110,7 @@ impl ChangeSearch<'_> {
         let Range { mut start, mut end } = self.page.remaining;
         while start < end {
             let middle = start.midpoint(end);
-            let time_us = self.tables.require_number_row(&self.filter.depot, middle)?.time_us;
+            let time_us = self.tables.get_next_number_row(&self.filter.depot, middle)?.time_us;
             (start, end) = if is_early(time_us) { (middle + 1, end) } else { (start, middle) };
         }
         Ok(start)
@@ -222,7 +222,9 @@ impl ChangeSearch<'_> {
 
     fn fill_page(&mut self) -> Result<()> {
         let (tables, depot) = (self.tables, &self.filter.depot);
+        let state = tables.get_depot_state(depot)?;
         for scan_index in 0..PAGE_SCAN_COUNT_MAX {
+            self.page.remaining = state.trim_numbers(self.page.remaining.clone());
             let Range { start, end } = self.page.remaining;
             if self.is_complete() {
                 break;
@@ -250,7 +252,9 @@ impl Catalog {
     /// Returns one page of the selected changes; `NotFound` unless `filter.numbers` are applied.
     pub fn search_changes(&self, filter: &ChangeFilter) -> Result<ChangePage> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
-        tables.require_number_row(&filter.depot, filter.numbers.end.saturating_sub(1))?;
+        if tables.get_last_number_row(&filter.depot)?.number + 1 < filter.numbers.end {
+            return Err(crate::StoreError::NotFound);
+        }
         let remaining = filter.numbers.start.max(1)..filter.numbers.end;
         let page = ChangePage { changes: Vec::new(), remaining, unfinished_operations: Vec::new() };
         let mut search = ChangeSearch { tables, filter, page, byte_count: 0 };
