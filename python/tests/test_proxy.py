@@ -102,6 +102,19 @@ def test_proxy_is_used_unless_the_host_is_excluded(
     assert bool(proxy.targets) == uses_proxy
 
 
+@pytest.mark.parametrize(
+    ("no_proxy", "uses_proxy"),
+    [("*.localhost", False), (".localhost", False), ("*.host", True), ("*.a.localhost", True)],
+)
+def test_wildcard_excludes_a_domain(proxy, list_files, no_proxy, uses_proxy, monkeypatch):
+    url = os.environ["DELTASTORE_URL"].replace("127.0.0.1", "localhost")
+    monkeypatch.setenv("DELTASTORE_URL", url)
+    monkeypatch.setenv("DELTASTORE_RETRY_TIMEOUT_S", "1")
+    monkeypatch.setenv("NO_PROXY", no_proxy)
+    list_files()
+    assert (url.removeprefix("https://") in proxy.targets) == uses_proxy
+
+
 def test_credentials_may_have_an_unescaped_at_sign(proxy, list_files, monkeypatch):
     monkeypatch.setenv("HTTPS_PROXY", f"http://ada:p@ss@127.0.0.1:{proxy.server_port}")
     assert list_files() == "" and proxy.targets

@@ -37,7 +37,11 @@ impl ProxyConnector {
             let proxy_url =
                 proxy_url.replacen('@', "%40", proxy_url.matches('@').count().saturating_sub(1));
             let exclusions = get_variable("NO_PROXY").replace(',', " ");
-            let exclusions = Vec::from_iter(exclusions.split_whitespace()).join(",");
+            // `Matcher` would compare the asterisk of `*.DOMAIN` literally.
+            let entries = exclusions
+                .split_whitespace()
+                .map(|entry| entry.strip_prefix("*.").unwrap_or(entry));
+            let exclusions = Vec::from_iter(entries).join(",");
             Matcher::builder().https(proxy_url).no(exclusions).build_lossy()
         };
         let matcher = create_matcher(&get_variable("HTTPS_PROXY"));

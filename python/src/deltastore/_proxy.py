@@ -13,7 +13,8 @@ def _matches_host(entry: str, host: str) -> bool:
     """Return whether an entry of NO_PROXY names host. urllib does not know address ranges."""
     with suppress(ValueError):
         return ipaddress.ip_address(host) in ipaddress.ip_network(entry, strict=False)
-    return entry == "*" or f".{host}".endswith(f".{entry.lower().lstrip('.')}")
+    domain = entry.lower().removeprefix("*.").lstrip(".")
+    return entry == "*" or f".{host}".endswith(f".{domain}")
 
 
 def find_proxy(url: SplitResult) -> SplitResult | None:
