@@ -14,6 +14,7 @@ mod workspace;
 
 use std::process::ExitCode;
 
+use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::context::Context;
@@ -23,6 +24,9 @@ const AFTER_HELP: &str = "\
 Connection: run `deltastore login`, or set DELTASTORE_URL and DELTASTORE_TOKEN.
 Exit status: 0 done, 1 failed, 2 usage, 3 unmerged heads need a decision, 4 outcome unknown (run \
 it again).";
+
+/// The commands that discard data or access, which are never suggested for an unknown command.
+const DESTRUCTIVE_COMMANDS: [&str; 6] = ["purge", "revert", "rm", "remove", "revoke", "mark-lost"];
 
 #[derive(Parser)]
 #[command(name = "deltastore", version, about, after_help = AFTER_HELP)]
@@ -82,8 +86,19 @@ fn terminate_process(status: ExitStatus) {
     unsafe { TerminateProcess(GetCurrentProcess(), status as u32) };
 }
 
+fn remove_destructive_suggestions(mut error: clap::Error) -> clap::Error {
+    if let Some(ContextValue::Strings(mut names)) = error.remove(ContextKind::SuggestedSubcommand) {
+        names.retain(|name| !DESTRUCTIVE_COMMANDS.contains(&name.as_str()));
+        if !names.is_empty() {
+            error.insert(ContextKind::SuggestedSubcommand, ContextValue::Strings(names));
+        }
+    }
+    error
+}
+
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let arguments =
+        Arguments::try_parse().unwrap_or_else(|error| remove_destructive_suggestions(error).exit());
     // Unlike a lazy start of the pool, this returns only after all of its threads have started.
     #[cfg(windows)]
     let _ = rayon::ThreadPoolBuilder::new().build_global();

@@ -81,7 +81,7 @@ type Plan = (Vec<SaveEntry>, Vec<FilePath>);
 impl Branch<'_> {
     fn refuse_destination<T>(&self) -> Result<T> {
         refuse_request(format!(
-            "destination={:?} already has files; choose another",
+            "destination={:?} has history, which `deltastore ls --deleted` lists; choose another",
             self.destination
         ))
     }

@@ -1,16 +1,20 @@
 //! `deltastore heads`, `log` and `ls`.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use deltastore_client::{ListOptions, ListedFile, Version, list_predecessors};
-use deltastore_model::{ErrorCode, FilePath, VersionId};
+use deltastore_client::{
+    ChangesQuery, Client, ListOptions, ListedFile, Version, list_predecessors,
+};
+use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
+use deltastore_model::{ChangeId, ErrorCode, FilePath, VersionId};
+use futures::future::join_all;
 use serde_json::json;
 
 use super::graph::Graph;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, describe_version, escape_text, format_bytes};
-use crate::workspace::store_paths::{locate_file, locate_path};
+use crate::workspace::store_paths::{locate_file, locate_path, refuse_directory};
 
 #[derive(clap::Args)]
 pub struct ListArguments {
@@ -28,6 +32,9 @@ pub async fn print_heads(path: &str, context: &Context) -> anyhow::Result<ExitSt
     let client = context.create_client()?;
     let path = locate_file(path, &client).await?;
     let heads = client.get_heads(&path).await?;
+    if heads.is_empty() {
+        refuse_directory(&client, &path).await?;
+    }
     let message = format!("path={path:?} does not exist at this site; `deltastore ls` lists files");
     anyhow::ensure!(!heads.is_empty(), ErrorCode::NotFound.with_message(message));
     context.print(&json!({"heads": heads}), |text| {
@@ -43,17 +50,48 @@ pub async fn print_log(
 ) -> anyhow::Result<ExitStatus> {
     let client = context.create_client()?;
     let path = locate_file(path, &client).await?;
-    let versions = client.get_history(&path, limit).await?;
+    let versions = client.get_history(&path, limit).await;
+    if versions.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::NotFound)) {
+        refuse_directory(&client, &path).await?;
+    }
+    let versions = versions?;
+    let numbers =
+        if context.json { HashMap::new() } else { find_numbers(&client, &versions).await };
     #[derive(serde::Serialize)]
     struct Log<'a> {
         versions: &'a [Version],
     }
-    context.print(&Log { versions: &versions }, |text| draw_log(&path, &versions, text))?;
+    context
+        .print(&Log { versions: &versions }, |text| draw_log(&path, &versions, &numbers, text))?;
     Ok(ExitStatus::Done)
 }
 
-/// Marks the heads of `path` with `@`, and names the source of each copy or rename.
-fn draw_log(path: &FilePath, versions: &[Version], text: &mut String) {
+/// Returns the numbers that one page of changes for each path of `versions` has at this site. It
+/// waits for no number and no other site, and a failure only leaves numbers out.
+async fn find_numbers(client: &Client, versions: &[Version]) -> HashMap<ChangeId, u64> {
+    let paths: HashSet<&str> = versions.iter().map(|version| version.path.as_str()).collect();
+    let list_changes = async |path: &str| {
+        let query = ChangesQuery {
+            prefix: path.into(),
+            whole_segments: true,
+            before: Some(client.get_last_number(path).await.ok()? + 1),
+            limit: Some(versions.len().min(PAGE_ENTRY_COUNT_MAX)),
+            ..Default::default()
+        };
+        Some(client.get_changes_page(&query).await.ok()?.changes)
+    };
+    let changes = join_all(paths.into_iter().map(list_changes)).await.into_iter().flatten();
+    changes.flatten().map(|change| (change.id, change.number)).collect()
+}
+
+/// Marks the heads of `path` with `@`, and names each version's change, by its id unless it is in
+/// `numbers`, and the source of each copy or rename.
+fn draw_log(
+    path: &FilePath,
+    versions: &[Version],
+    numbers: &HashMap<ChangeId, u64>,
+    text: &mut String,
+) {
     let parent_ids: HashSet<VersionId> =
         versions.iter().flat_map(|version| version.parents.iter().copied()).collect();
     let mut graph = Graph::new();
@@ -61,7 +99,13 @@ fn draw_log(path: &FilePath, versions: &[Version], text: &mut String) {
         let is_own = version.path.get_folded() == path.get_folded();
         let marker = if is_own && !parent_ids.contains(&version.id) { '@' } else { 'o' };
         *text += &graph.draw_row(version.id, &list_predecessors(version), marker);
-        *text += &describe_version(version);
+        let change = match numbers.get(&version.change) {
+            Some(number) => number.to_string(),
+            None => format!("{:.SHORT_ID_DIGITS$}", version.change),
+        };
+        let description = describe_version(version);
+        let (id, details) = description.split_at(SHORT_ID_DIGITS);
+        *text += &format!("{id}  change {change}{details}");
         if let Some(source) = &version.copied_from {
             // `resolve` and `restore` copy from a version of the same file.
             *text += &match source.path == version.path.as_str() {

@@ -13,7 +13,7 @@ pub enum BranchCommand {
     Create {
         /// A depot or a directory in one, such as game/main
         source: String,
-        /// A prefix without files, such as game/release-1
+        /// A prefix that has never had a file, such as game/release-1
         destination: String,
         /// Copy the tree at this change number or id instead of the present one
         #[arg(long, value_name = "N", conflicts_with = "tag")]

@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use clap::Args;
 use deltastore_client::{
-    ChangeSelector, Client, FileDifference, Revision, Version, VersionReference,
+    ChangeSelector, Client, FileDifference, Revision, Version, VersionReference, ignore_error,
 };
-use deltastore_model::{ContentHash, FilePath, VersionId};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, VersionId};
 use deltastore_workspace::{FileMode, commands};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -25,7 +25,7 @@ const CONCURRENT_PATCH_COUNT: usize = 8;
 
 #[derive(Args)]
 pub struct DiffArguments {
-    /// Two change numbers, change ids or tags (`tag:NAME` is always a tag), or one path for its unsaved work
+    /// Two change numbers, change ids or tags (`tag:NAME` is always a tag), two version ids with `--prefix FILE`, or one path for its unsaved work
     #[arg(value_name = "A B", num_args = 0..=2)]
     revisions: Vec<String>,
     /// Show the unsaved work of these files or directories [default: the whole workspace]
@@ -59,9 +59,64 @@ struct ChangedFile {
 async fn resolve_revision(client: &Client, prefix: &str, text: &str) -> anyhow::Result<Revision> {
     Ok(match text.parse() {
         Ok(ChangeSelector::Number(number)) => Revision::Number(number),
-        Ok(id) => Revision::Number(client.get_position(prefix, id).await?.number),
+        Ok(id) => {
+            let position =
+                ignore_error(client.get_position(prefix, id).await, ErrorCode::NotFound)?;
+            let message = format!(
+                "id={text} names no change; to compare versions that `log` lists, add `--prefix FILE`"
+            );
+            Revision::Number(position.ok_or(ErrorCode::NotFound.with_message(message))?.number)
+        }
         Err(_) => Revision::Tag(get_tag_name(text).into()),
     })
+}
+
+/// Returns the version that `text` names in the history of the file `prefix`, if there is one.
+async fn find_version(
+    client: &Client,
+    prefix: &str,
+    text: &str,
+) -> anyhow::Result<Option<Version>> {
+    let (Ok(path), Ok(ChangeSelector::Id(_))) = (FilePath::parse(prefix), text.parse()) else {
+        return Ok(None);
+    };
+    Ok(ignore_error(client.resolve_version(&path, text).await, ErrorCode::NotFound)?)
+}
+
+/// Returns the heads of the file `prefix` that `text` names: `version`, or else those of a revision.
+async fn list_heads(
+    client: &Client,
+    prefix: &str,
+    text: &str,
+    version: Option<Version>,
+) -> anyhow::Result<Vec<Version>> {
+    if let Some(version) = version {
+        return Ok(vec![version]);
+    }
+    let (path, revision) =
+        (FilePath::parse(prefix)?, resolve_revision(client, prefix, text).await?);
+    let files = client.compare_trees(prefix, &Revision::Number(0), &revision).await?;
+    let file = files.into_iter().find(|file| file.path.get_folded() == path.get_folded());
+    Ok(file.map(|file| file.to).unwrap_or_default())
+}
+
+async fn compare_revisions(
+    client: &Client,
+    prefix: &str,
+    [from, to]: [&str; 2],
+) -> anyhow::Result<Vec<FileDifference<Version>>> {
+    match tokio::try_join!(find_version(client, prefix, from), find_version(client, prefix, to))? {
+        (None, None) => {
+            let from = resolve_revision(client, prefix, from).await?;
+            let to = resolve_revision(client, prefix, to).await?;
+            Ok(client.compare_trees(prefix, &from, &to).await?)
+        }
+        (from_version, to_version) => Ok(vec![FileDifference {
+            path: FilePath::parse(prefix)?,
+            from: list_heads(client, prefix, from, from_version).await?,
+            to: list_heads(client, prefix, to, to_version).await?,
+        }]),
+    }
 }
 
 fn get_tag_name(text: &str) -> &str {
@@ -143,9 +198,8 @@ async fn list_changed_files(
     arguments: &DiffArguments,
 ) -> anyhow::Result<Vec<ChangedFile>> {
     let scope = find_scope(client, arguments).await?;
-    let from = resolve_revision(client, &scope.prefix, &arguments.revisions[0]).await?;
-    let to = resolve_revision(client, &scope.prefix, &arguments.revisions[1]).await?;
-    let mut files = client.compare_trees(&scope.prefix, &from, &to).await?;
+    let revisions = [0, 1].map(|index| arguments.revisions[index].as_str());
+    let mut files = compare_revisions(client, &scope.prefix, revisions).await?;
     if arguments.prefix.is_some() {
         files.retain(|file| scope.contains(&file.path));
         if files.is_empty() {

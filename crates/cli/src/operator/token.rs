@@ -211,6 +211,15 @@ fn revoke_user(user: &str, context: &Context) -> anyhow::Result<ExitStatus> {
     );
     let subject = format!("every token of {user}; {} were known", ids.len());
     report_revocation(json!({"user": user, "revoked": ids}), &subject, &nodes, context)?;
+    // The revocation is done, so a failure to list the locks does not fail the command.
+    let locks =
+        context.block_on(context.create_client()?.list_locks("", false)).unwrap_or_default();
+    for lock in locks.iter().filter(|lock| *lock.user == *user) {
+        let path = &lock.path;
+        print_warning(&format!(
+            "user={user:?} still has a lock on path={path:?}; `deltastore unlock --force` ends it"
+        ));
+    }
     Ok(status)
 }
 

@@ -114,9 +114,25 @@ pub async fn check_path(client: &Client, path: &str) -> anyhow::Result<()> {
     }
 }
 
+fn create_directory_error(text: &str) -> anyhow::Error {
+    let message = format!(
+        "path={text:?} is a directory; `deltastore ls` lists its files, and `deltastore changes` \
+         its history"
+    );
+    ErrorCode::InvalidPath.with_message(message).into()
+}
+
+/// Fails if `path`, which is no file, is a directory of the store.
+pub async fn refuse_directory(client: &Client, path: &FilePath) -> anyhow::Result<()> {
+    let is_directory = has_prefix(client, &format!("{path}/")).await?;
+    if is_directory { Err(create_directory_error(path.as_str())) } else { Ok(()) }
+}
+
 /// Like `find_path`, for one file, which this site may not have yet.
 pub async fn locate_file(text: &str, client: &Client) -> anyhow::Result<FilePath> {
-    Ok(FilePath::parse(
-        &find_path(text, client).await?.unwrap_or_else(|| convert_separators(text)),
-    )?)
+    let path = find_path(text, client).await?.unwrap_or_else(|| convert_separators(text));
+    if path.ends_with('/') && has_prefix(client, &path).await? {
+        return Err(create_directory_error(text));
+    }
+    Ok(FilePath::parse(&path)?)
 }

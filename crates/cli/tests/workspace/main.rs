@@ -24,6 +24,7 @@ mod local_faults;
 mod locks;
 mod merges;
 #[cfg(target_os = "linux")]
+mod messages;
 mod model;
 mod names;
 mod numbers;
