@@ -1,10 +1,18 @@
 //! The division of many small transfers into requests to their holders.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use deltastore_model::StorageKey;
+use futures::TryFutureExt;
+use parking_lot::Mutex;
 
-use crate::routing::Topology;
+use crate::client::check_result_count;
+use crate::endpoint::Endpoint;
+use crate::failover::Policy;
+use crate::routing::{Route, Topology};
+use crate::window::{Window, WindowRequest};
+use crate::{Client, Result};
 
 /// A batch closes at either limit. They are small, so that reading, sending and the nodes' work
 /// overlap, and a few thousand files use every core of the client and of the holders.
@@ -42,4 +50,48 @@ pub(crate) fn plan_batches(
     }
     full_batches.extend(open_batches.into_values());
     full_batches
+}
+
+impl Client {
+    /// Like `run_attempts` for items of `sizes` that fail independently. `send` gets the indexes of
+    /// those that have no final result yet and fit in `window`, and returns one result for each.
+    pub(crate) async fn run_batch<T, F: Future<Output = Result<Vec<Result<T>>>>>(
+        &self,
+        route: Route<'_>,
+        window: &Window,
+        sizes: &[u64],
+        send: impl Fn(Arc<Endpoint>, Vec<usize>) -> F,
+    ) -> Vec<Result<T>> {
+        let slots = Mutex::new(sizes.iter().map(|_| None).collect::<Vec<Option<Result<T>>>>());
+        let request = &WindowRequest::new(window);
+        let attempt = |endpoint: Arc<Endpoint>| {
+            let (slots, send) = (&slots, &send);
+            async move {
+                let is_pending = |index: &usize| slots.lock()[*index].is_none();
+                let mut indexes: Vec<usize> = (0..sizes.len()).filter(is_pending).collect();
+                let mut outcome = Ok(());
+                while !indexes.is_empty() {
+                    let pending_sizes = Vec::from_iter(indexes.iter().map(|&index| sizes[index]));
+                    let send_prefix = |count| {
+                        send(endpoint.clone(), indexes[..count].to_vec())
+                            .map_ok(move |results| (count, results))
+                    };
+                    let (count, results) = request.send_items(&pending_sizes, send_prefix).await?;
+                    check_result_count(results.len(), count)?;
+                    for (index, result) in indexes.drain(..count).zip(results) {
+                        match result {
+                            Err(error) if error.is_transient() => outcome = Err(error),
+                            result => slots.lock()[index] = Some(result),
+                        }
+                    }
+                }
+                outcome
+            }
+        };
+        let policy = Policy::for_transfer(sizes.iter().sum());
+        let run_attempts = || self.run_attempts(route, policy, &attempt);
+        let outcome = request.repeat_while_progressing(self.retry_timeout, run_attempts).await;
+        let get_error = || Err(outcome.clone().expect_err("a success leaves no item pending"));
+        slots.into_inner().into_iter().map(|slot| slot.unwrap_or_else(get_error)).collect()
+    }
 }

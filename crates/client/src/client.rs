@@ -7,7 +7,7 @@ use std::time::Duration;
 use deltastore_model::api::{Identity, LayoutReply};
 pub(crate) use deltastore_system::run_blocking;
 use hyper::Method;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -169,38 +169,6 @@ impl Client {
         let topology = self.get_topology().await?;
         let endpoints = topology.rank_endpoints(route);
         Failover::new(&self.transport, endpoints, policy, self.retry_timeout).run(attempt).await
-    }
-
-    /// Like `run_attempts` for `item_count` items that fail apart. `attempt` gets the indexes of
-    /// the items that have no final result yet, and returns one result for each.
-    pub(crate) async fn run_batch<T, F: Future<Output = Result<Vec<Result<T>>>>>(
-        &self,
-        route: Route<'_>,
-        policy: Policy,
-        item_count: usize,
-        attempt: impl Fn(Arc<Endpoint>, Vec<usize>) -> F,
-    ) -> Vec<Result<T>> {
-        let slots = Mutex::new((0..item_count).map(|_| None).collect::<Vec<Option<Result<T>>>>());
-        let attempt_pending = |endpoint| {
-            let (slots, attempt) = (&slots, &attempt);
-            async move {
-                let is_pending = |index: &usize| slots.lock()[*index].is_none();
-                let indexes: Vec<usize> = (0..item_count).filter(is_pending).collect();
-                let results = attempt(endpoint, indexes.clone()).await?;
-                check_result_count(results.len(), indexes.len())?;
-                let mut outcome = Ok(());
-                for (index, result) in indexes.into_iter().zip(results) {
-                    match result {
-                        Err(error) if error.is_transient() => outcome = Err(error),
-                        result => slots.lock()[index] = Some(result),
-                    }
-                }
-                outcome
-            }
-        };
-        let outcome = self.run_attempts(route, policy, attempt_pending).await;
-        let get_error = || Err(outcome.clone().expect_err("a success leaves no item pending"));
-        slots.into_inner().into_iter().map(|slot| slot.unwrap_or_else(get_error)).collect()
     }
 
     pub(crate) async fn send_for_json<T: DeserializeOwned>(

@@ -27,9 +27,9 @@ use self::transfer::{Limits, Transfer};
 use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, plan_batches};
 use crate::client::{run_blocking, run_job};
 use crate::endpoint::Endpoint;
-use crate::failover::Policy;
 use crate::routing::Route;
 use crate::transport::Request;
+use crate::window::Window;
 use crate::{Client, Error, Progress, Result, VersionReference};
 
 /// Below this size a delta saves less than its base costs to look up and read.
@@ -175,6 +175,7 @@ struct DownloadSet {
     finish: FinishDownload,
     progress: Progress,
     limits: Limits,
+    window: Window,
 }
 
 /// A download after its batch.
@@ -249,7 +250,13 @@ impl Client {
         };
         let create_route = if is_short { Route::OpenConnection } else { Route::Content };
         let (progress, limits) = (progress.clone(), Limits::default());
-        let set = Arc::new(DownloadSet { downloads, finish, progress, limits });
+        let set = Arc::new(DownloadSet {
+            downloads,
+            finish,
+            progress,
+            limits,
+            window: Window::default(),
+        });
         let mut results = stream::iter(batches)
             .map(|Batch { storage_key, indexes, .. }| {
                 run_task(self.clone().download_batch(
@@ -286,7 +293,7 @@ impl Client {
         }
         let reads =
             Vec::from_iter(indexes.iter().map(|&index| ChunkRead::new(&set.downloads[index])));
-        let chunks = self.read_chunks(route, &reads).await;
+        let chunks = self.read_chunks(route, &set.window, &reads).await;
         let shared_set = set.clone();
         let use_chunk = move |(index, chunk)| (index, shared_set.use_first_chunk(index, chunk));
         let stages: Vec<_> =
@@ -309,13 +316,17 @@ impl Client {
     }
 
     /// Returns one result for each of `reads`, from the first node of `route` that has it.
-    async fn read_chunks(&self, route: Route<'_>, reads: &[ChunkRead]) -> Vec<Result<Chunk>> {
-        let policy =
-            Policy::for_transfer(reads.iter().map(|read| read.size.min(CHUNK_BYTES)).sum());
+    async fn read_chunks(
+        &self,
+        route: Route<'_>,
+        window: &Window,
+        reads: &[ChunkRead],
+    ) -> Vec<Result<Chunk>> {
+        let sizes = Vec::from_iter(reads.iter().map(|read| read.size.min(CHUNK_BYTES)));
         let read = |endpoint, pending: Vec<usize>| {
             self.send_reads(endpoint, pending.iter().map(|&index| reads[index].clone()).collect())
         };
-        self.run_batch(route, policy, reads.len(), read).await
+        self.run_batch(route, window, &sizes, read).await
     }
 
     async fn send_reads(

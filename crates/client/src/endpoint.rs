@@ -41,6 +41,8 @@ struct Liveness {
     silence_time: Option<Instant>,
     is_suspect: bool,
     is_probing: bool,
+    /// The time that the last `Retry-After` of a gateway named.
+    retry_time: Option<Instant>,
 }
 
 pub(crate) struct Endpoint {
@@ -74,6 +76,14 @@ impl Endpoint {
 
     pub fn record_failure(&self) {
         self.liveness.lock().is_suspect = true;
+    }
+
+    pub fn record_retry_after(&self, delay: Duration) {
+        self.liveness.lock().retry_time = Some(Instant::now() + delay);
+    }
+
+    pub fn get_retry_time(&self) -> Option<Instant> {
+        self.liveness.lock().retry_time
     }
 
     /// Returns whether the node failed or stalled, and has not served a request since.

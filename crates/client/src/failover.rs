@@ -64,6 +64,8 @@ pub(crate) struct Failover<'a> {
     /// Indexes into `endpoints`: those in flight, oldest first, and those tried in this round.
     running: Vec<(usize, AbortHandle)>,
     tried: Vec<usize>,
+    /// Indexes into `endpoints`, each with the time before which it gets no attempt.
+    deferred: Vec<(usize, Instant)>,
     failure_count: u32,
     stall_count: u32,
     full_disk_count: usize,
@@ -87,6 +89,7 @@ impl<'a> Failover<'a> {
             retry_timeout,
             running: Vec::new(),
             tried: Vec::new(),
+            deferred: Vec::new(),
             failure_count: 0,
             stall_count: 0,
             full_disk_count: 0,
@@ -217,7 +220,11 @@ impl<'a> Failover<'a> {
 
     /// Returns the preferred idle node that this round has not tried, suspects last.
     fn select_endpoint(&mut self) -> Option<usize> {
-        let is_idle = |index: &usize| self.running.iter().all(|(running, _)| running != index);
+        self.deferred.retain(|(_, retry_time)| *retry_time > Instant::now());
+        let is_idle = |index: &usize| {
+            self.running.iter().all(|(running, _)| running != index)
+                && self.deferred.iter().all(|(deferred, _)| deferred != index)
+        };
         let idle: Vec<usize> = (0..self.endpoints.len()).filter(is_idle).collect();
         if idle.iter().all(|index| self.tried.contains(index)) {
             self.tried.clear();
@@ -293,6 +300,12 @@ impl<'a> Failover<'a> {
         {
             self.last_error = Some(error);
         }
+        // A `Retry-After` beyond the retry timeout would end the request without another attempt.
+        let retry_time_max = Instant::now().checked_add(self.get_retry_timeout() / 2);
+        let retry_time = self.endpoints[index].get_retry_time();
+        self.deferred.extend(
+            retry_time.map(|time| (index, retry_time_max.map_or(time, |max| time.min(max)))),
+        );
         Ok(())
     }
 

@@ -28,6 +28,7 @@ mod text;
 mod transport;
 mod trees;
 mod upload;
+mod window;
 
 pub use activity::{Activity, set_activity_observer};
 pub use branch::{BranchOptions, BranchReport, normalize_prefix, strip_directory};

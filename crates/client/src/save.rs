@@ -30,6 +30,7 @@ use crate::routing::Route;
 use crate::source::{Source, UploadInput};
 use crate::transport::{REBUILD_SPEED_FACTOR, Request, RequestBody};
 use crate::upload::{BODY_BYTES_MAX, Transfer, UploadBody};
+use crate::window::{Window, WindowRequest};
 use crate::{Client, Error, Progress, Result, SavedVersion, VersionReference};
 
 /// Up to this size an input is sent whole: a delta costs three more round trips to the node.
@@ -569,14 +570,17 @@ impl Client {
             .filter(|&index| uploads[index].is_inline())
             .map(|index| (index, uploads[index].transfer.storage_key, uploads[index].get_size()));
         let batches = plan_batches(&*self.get_topology().await?, inline_items);
+        let window = &Window::default();
         let staging_batches = stream::iter(batches)
-            .map(|batch| self.stage_batch(uploads, batch, receipt_file, progress))
+            .map(|batch| self.stage_batch(uploads, batch, window, receipt_file, progress))
             .buffer_unordered(CONCURRENT_BATCH_COUNT)
             .try_concat();
         let permits = Semaphore::new(UPLOAD_PERMIT_COUNT as usize);
         let staging_streams = stream::iter(0..uploads.len())
             .filter(|&index| std::future::ready(!uploads[index].is_inline()))
-            .map(|index| self.stage_stream(&uploads[index], &permits, receipt_file, progress))
+            .map(|index| {
+                self.stage_stream(&uploads[index], &permits, window, receipt_file, progress)
+            })
             .buffer_unordered(UPLOAD_PERMIT_COUNT as usize)
             .try_collect::<Vec<_>>();
         let (inline, streamed) = tokio::try_join!(staging_batches, staging_streams)?;
@@ -587,6 +591,7 @@ impl Client {
         &self,
         uploads: &[PlannedUpload],
         batch: Batch,
+        window: &Window,
         receipt_file: &ReceiptFile,
         progress: &Progress,
     ) -> Result<Vec<(usize, String)>> {
@@ -601,9 +606,9 @@ impl Client {
                     receipts.into_iter().map(|receipt| receipt.map_err(retry_if_damaged)).collect()
                 })
         };
-        let (route, policy) =
-            (Route::Content(batch.storage_key), Policy::for_transfer(batch.total_bytes));
-        let receipts = self.run_batch(route, policy, frames.len(), stage).await;
+        let sizes = Vec::from_iter(batch.indexes.iter().map(|&index| uploads[index].get_size()));
+        let receipts =
+            self.run_batch(Route::Content(batch.storage_key), window, &sizes, stage).await;
         progress.add_bytes(batch.total_bytes);
         let (mut staged, mut pairs) = (Vec::new(), Vec::new());
         for (index, receipt) in batch.indexes.into_iter().zip(receipts) {
@@ -619,12 +624,14 @@ impl Client {
         &self,
         upload: &PlannedUpload,
         permits: &Semaphore,
+        window: &Window,
         receipt_file: &ReceiptFile,
         progress: &Progress,
     ) -> Result<(usize, String)> {
         let weight =
             upload.get_size().div_ceil(BYTES_PER_PERMIT).clamp(1, UPLOAD_PERMIT_COUNT.into());
         let _permit = permits.acquire_many(weight as u32).await;
+        let window_request = &WindowRequest::new(window);
         let stage = |endpoint, body: UploadBody| async move {
             let (hash, format, id) =
                 (Some(body.get_hash()), body.get_format(), body.get_upload_id());
@@ -635,12 +642,20 @@ impl Client {
             api::write_frame(&mut frame, &header, &payload.unwrap_or_default());
             let request =
                 body.append_upload(create_stage_request(upload.get_work_bytes()), frame.into());
-            let mut receipts = self.send_frames(endpoint, request).await?;
+            let sizes = [request.get_body_size()];
+            let sending = self.send_frames(endpoint, request);
+            let mut receipts = match header.upload {
+                // An upload resumes after a cut.
+                Some(_) => sending.await?,
+                None => window_request.send_items(&sizes, |_| sending).await?,
+            };
             check_result_count(receipts.len(), 1)?;
             receipts.remove(0)
         };
         let policy = Policy::for_transfer(upload.get_size());
-        let receipt = self.upload_input(&upload.transfer, policy, progress, stage).await?;
+        let upload_input = || self.upload_input(&upload.transfer, policy, progress, stage);
+        let receipt =
+            window_request.repeat_while_progressing(self.retry_timeout, upload_input).await?;
         let pair = upload.compute_receipt_key().map(|key| (key, receipt.clone()));
         receipt_file.append_receipts(Vec::from_iter(pair)).await;
         Ok((upload.entry_index, receipt))

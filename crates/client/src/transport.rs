@@ -13,7 +13,7 @@ use deltastore_model::ErrorCode;
 use deltastore_model::api::ErrorReply;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{Method, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -121,6 +121,7 @@ impl Request {
 /// A successful response whose body has not been read.
 pub(crate) struct Response {
     pub status: StatusCode,
+    retry_after: Option<Duration>,
     body: Incoming,
     endpoint: Arc<Endpoint>,
     /// A node may send the head of a reply before it does the work for the body.
@@ -192,6 +193,8 @@ impl Response {
         if let Ok(reply) = serde_json::from_slice::<ErrorReply>(&body) {
             return reply.into();
         }
+        // A node's own `Retry-After` is a constant, for clients that have no backoff.
+        self.retry_after.inspect(|delay| self.endpoint.record_retry_after(*delay));
         let cause = format!("url={} replied status={status}", self.endpoint.url);
         match status {
             408 | 429 => ErrorCode::Overloaded.with_message(format!("{cause}; retry later")).into(),
@@ -205,6 +208,16 @@ impl Response {
             }
         }
     }
+}
+
+/// Parses a number of seconds or an HTTP date.
+fn parse_retry_after(value: &HeaderValue) -> Option<Duration> {
+    let text = value.to_str().ok()?;
+    if let Ok(seconds) = text.parse::<u32>() {
+        return Some(Duration::from_secs(seconds.into()));
+    }
+    let time = jiff::fmt::rfc2822::parse(text).ok()?.timestamp();
+    time.duration_since(jiff::Timestamp::now()).try_into().ok()
 }
 
 type Pool = hyper_util::client::legacy::Client<HttpsConnector<ProxyConnector>, Body>;
@@ -348,6 +361,7 @@ impl Transport {
         let (head, body) = reply.into_parts();
         let response = Response {
             status: head.status,
+            retry_after: head.headers.get(RETRY_AFTER).and_then(parse_retry_after),
             body,
             endpoint: endpoint.clone(),
             idle_timeout: compute_timeout(unknown_bytes),

@@ -5,16 +5,20 @@ from __future__ import annotations
 import json
 import struct
 import uuid
+from bisect import bisect_right
 from collections.abc import Sequence
+from itertools import accumulate
 
 from . import errors
 from ._source import Source, open_source
-from ._transport import Transport, build_target
+from ._transport import NETWORK_ERRORS, Transport, build_target
 from .records import ChangeEntry, Json, Version, get_parent_ids
 
 _FRAME_CONTENT_BYTES_MAX = 4 << 20
 _BATCH_BYTES = 8 << 20
 _BATCH_FRAME_COUNT = 1024
+_BATCH_DECREASE_DIVISOR = 4
+_BATCH_INCREASE_DIVISOR = 2
 # A node gets as much time to rebuild this many bytes as to transfer one.
 _REBUILD_SPEED_FACTOR = 16
 
@@ -39,8 +43,45 @@ def _send_frames(transport: Transport, frames: bytes, work_bytes: int = 0) -> li
     return results
 
 
-def _stage_frames(transport: Transport, frames: bytes) -> list[Json]:
-    return transport.run_attempts(lambda: _send_frames(transport, frames)) if frames else []
+class _FrameQueue:
+    """Sends frames in batches, which shrink after a cut so that they end between two resets."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+        self._frames: list[bytes] = []
+        self._byte_count = 0
+        self._limit_bytes = _BATCH_BYTES
+
+    def add_frame(self, frame: bytes) -> list[Json]:
+        """Return the receipts of the earlier frames, if frame begins another batch."""
+        is_full = self._byte_count > _BATCH_BYTES or len(self._frames) == _BATCH_FRAME_COUNT
+        receipts = self.flush_frames() if is_full else []
+        self._frames.append(frame)
+        self._byte_count += len(frame)
+        return receipts
+
+    def flush_frames(self) -> list[Json]:
+        receipts: list[Json] = []
+        while self._frames:
+            receipts += self._transport.run_attempts(self._send_batch)
+        return receipts
+
+    def _send_batch(self) -> list[Json]:
+        offsets = list(accumulate(map(len, self._frames[:-1]), initial=0))
+        frame_count = bisect_right(offsets, self._limit_bytes)
+        body = b"".join(self._frames[:frame_count])
+        try:
+            receipts = _send_frames(self._transport, body)
+        except NETWORK_ERRORS as error:
+            self._limit_bytes = len(body) // _BATCH_DECREASE_DIVISOR
+            if frame_count == 1 or isinstance(error, TimeoutError):
+                raise
+            # The retry timeout starts only when the batch cannot shrink.
+            return []
+        self._limit_bytes += len(body) // _BATCH_INCREASE_DIVISOR
+        self._byte_count -= len(body)
+        del self._frames[:frame_count]
+        return receipts
 
 
 def _stage_upload(transport: Transport, header: Json, content: Source) -> list[Json]:
@@ -79,7 +120,7 @@ def stage_entries(transport: Transport, entries: Sequence[ChangeEntry]) -> tuple
     ]
     receipts: list[Json] = []
     work_bytes = 0
-    frames, frame_count = bytearray(), 0
+    queue = _FrameQueue(transport)
     for entry, document in zip(entries, documents, strict=True):
         if entry.source is None:
             continue
@@ -87,16 +128,11 @@ def stage_entries(transport: Transport, entries: Sequence[ChangeEntry]) -> tuple
             parent = next(iter(document["parents"]), None)
             header = {"path": entry.path, "parent": parent, "hash": content.compute_hash()}
             work_bytes += content.size + compute_parent_work(entry.parents)
-            is_large = content.size > _FRAME_CONTENT_BYTES_MAX
-            if is_large or len(frames) > _BATCH_BYTES or frame_count == _BATCH_FRAME_COUNT:
-                receipts += _stage_frames(transport, bytes(frames))
-                frames, frame_count = bytearray(), 0
-            if is_large:
-                receipts += _stage_upload(transport, header, content)
+            if content.size > _FRAME_CONTENT_BYTES_MAX:
+                receipts += queue.flush_frames() + _stage_upload(transport, header, content)
             else:
-                frames += _encode_frame(header, b"".join(content.read_chunks()))
-                frame_count += 1
-    sources = iter(receipts + _stage_frames(transport, bytes(frames)))
+                receipts += queue.add_frame(_encode_frame(header, b"".join(content.read_chunks())))
+    sources = iter(receipts + queue.flush_frames())
     for entry, document in zip(entries, documents, strict=True):
         document["source"] = "deletion" if entry.source is None else next(sources)
     return documents, work_bytes

@@ -138,7 +138,9 @@ class Transport:
                 sock.settimeout(self._timeout_s)
             if response.status >= 300:
                 with response:
-                    raise errors.parse_error(response.status, response.read())
+                    raise errors.parse_error(
+                        response.status, response.read(), response.getheader("Retry-After", "")
+                    )
             return response
         except BaseException:
             connection.close()
@@ -177,6 +179,7 @@ class Transport:
         """
         deadline_s, backoff_s, is_unknown = None, _BACKOFF_MIN_S, False
         full_disk_count, untried_count = 0, len(self._urls)
+        retry_times_s = [0.0] * len(self._urls)
         while True:
             url_index = self._url_index
             try:
@@ -204,8 +207,13 @@ class Transport:
                     raise error
                 message = f"the save may have been stored; repeat it with idempotency_key={key!r}"
                 raise errors.OutcomeUnknownError(f"{message} ({error})", key) from error
-            self._url_index = (url_index + 1) % len(self._urls)
-            time.sleep(backoff_s * random.uniform(0.5, 1.0))
+            # A Retry-After beyond the retry timeout would leave no time for another attempt.
+            now_s, url_count = time.monotonic(), len(self._urls)
+            retry_times_s[url_index] = now_s + min(error.retry_after_s, self._retry_timeout_s / 2)
+            next_indexes = [(url_index + 1 + step) % url_count for step in range(url_count)]
+            self._url_index = min(next_indexes, key=lambda index: max(retry_times_s[index], now_s))
+            delay_s = retry_times_s[self._url_index] - now_s
+            time.sleep(max(delay_s, backoff_s * random.uniform(0.5, 1.0)))
             backoff_s = min(2 * backoff_s, _BACKOFF_MAX_S)
 
     def request_json(

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import json
+import time
 from collections.abc import Sequence
+from email.utils import parsedate_to_datetime
 
 from .records import Json, Lock, Version, parse_lock, parse_version
 
@@ -12,6 +14,8 @@ class DeltastoreError(Exception):
     """The base class. A save that raises any other than OutcomeUnknownError stored no version."""
 
     code = "unknown"
+    # The delay that the Retry-After header of a gateway asks for.
+    retry_after_s = 0.0
 
 
 class InvalidPathError(DeltastoreError):
@@ -126,12 +130,24 @@ def convert_reply(reply: Json) -> DeltastoreError:
     return _ERROR_CLASSES.get(code, DeltastoreError)(message)
 
 
-def parse_error(status: int, body: bytes) -> DeltastoreError:
-    """Return the exception for an error response."""
+def parse_error(status: int, body: bytes, retry_after: str = "") -> DeltastoreError:
+    """Return the exception for an error response. A node's own retry_after is a constant."""
     try:
         return convert_reply(json.loads(body))
     except (ValueError, KeyError, TypeError):
-        return _convert_bare_status(status)
+        error = _convert_bare_status(status)
+        error.retry_after_s = _parse_retry_after(retry_after.strip())
+        return error
+
+
+def _parse_retry_after(text: str) -> float:
+    """Return the delay of a number of seconds or an HTTP date, or else zero."""
+    try:
+        return (
+            float(text) if text.isdigit() else parsedate_to_datetime(text).timestamp() - time.time()
+        )
+    except (ValueError, TypeError, OverflowError):
+        return 0.0
 
 
 def _convert_bare_status(status: int) -> DeltastoreError:

@@ -12,6 +12,7 @@ use super::transfer::CONCURRENT_CHUNK_COUNT;
 use super::{Chunk, ChunkRead, Download, check_hash, run_task};
 use crate::client::{SHORT_JOB_BYTES_MAX, run_job};
 use crate::routing::Route;
+use crate::window::Window;
 use crate::{Client, Error, Result, VersionReference};
 
 impl Client {
@@ -33,10 +34,12 @@ impl Client {
         expected: Option<Representation>,
     ) -> Result<Bytes> {
         let (key, size) = (download.version.storage_key, download.version.content.size);
+        let window = Arc::new(Window::default());
         let read_chunk = |index, representation| {
             let (client, mut read) = (self.clone(), ChunkRead::new(&download));
             (read.entry.chunk, read.entry.representation) = (Some(index), representation);
-            async move { client.read_chunks(Route::Content(key), &[read]).await.swap_remove(0) }
+            let window = window.clone();
+            async move { client.read_chunks(Route::Content(key), &window, &[read]).await.swap_remove(0) }
         };
         let Chunk { representation, bytes, .. } = read_chunk(0, expected).await?;
         let (length, mut bytes) = (representation.get_length(size), Vec::from(bytes));

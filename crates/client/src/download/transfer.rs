@@ -230,7 +230,8 @@ impl Transfer {
         };
         read.entry.chunk = Some(index);
         let start_time = Instant::now();
-        let chunk = self.client.read_chunks(route, &[read]).await.swap_remove(0)?;
+        let chunk =
+            self.client.read_chunks(route, &self.set.window, &[read]).await.swap_remove(0)?;
         if chunk.arrival_time - start_time
             > BUSY_HOLDER_DELAY + self.client.transport.get_round_trip()
         {
