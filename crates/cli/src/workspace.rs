@@ -10,9 +10,11 @@ pub mod store_paths;
 mod templates;
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use deltastore_client::{Error, normalize_prefix};
+use deltastore_model::fold_path;
 use deltastore_workspace::commands::{
     self, MergeInputs, MergeTool, ResolveOptions, SaveOptions, StalePolicy, SyncOptions,
 };
@@ -110,8 +112,17 @@ fn confirm_renames(pairs: &[(&str, &str)]) -> bool {
     ask_question(&question).unwrap_or(false)
 }
 
-fn create_save_options(arguments: &SaveArguments, context: &Context) -> SaveOptions {
-    SaveOptions {
+fn create_save_options(
+    arguments: &SaveArguments,
+    session: &Session,
+) -> anyhow::Result<SaveOptions> {
+    let (context, mut loaded_versions) = (session.context, HashMap::new());
+    for (path, id) in &arguments.loaded {
+        anyhow::ensure!(path.is_file(), "--loaded names path={path:?}, which is no file");
+        loaded_versions.insert(fold_path(&session.convert_path(path)?), *id);
+    }
+    Ok(SaveOptions {
+        loaded_versions,
         message: arguments.message.clone(),
         keeps_open: arguments.keep_open,
         completed_operation: arguments.completes.clone(),
@@ -127,7 +138,7 @@ fn create_save_options(arguments: &SaveArguments, context: &Context) -> SaveOpti
             true => Some(|_| true),
             false => (can_ask() && !context.json).then_some(confirm_renames),
         },
-    }
+    })
 }
 
 fn run_save(
@@ -171,7 +182,7 @@ fn run_status(
 fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<ExitStatus> {
     let report = match command {
         InnerCommand::Save(arguments) => {
-            let options = create_save_options(&arguments, session.context);
+            let options = create_save_options(&arguments, &session)?;
             return run_save(&mut session, &arguments.paths, options);
         }
         InnerCommand::Sync { paths, target, exact, force } => {

@@ -7,6 +7,7 @@
 //! edit of that version than the next of the history.
 
 #[path = "../src/descent.rs"]
+#[allow(dead_code)]
 mod descent;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
-use self::descent::{ChunkedFile, Parameters, descends_from};
+use self::descent::{ChunkedFile, Parameters, compare_files};
 
 /// Returns the triple count, the false alarms with one and with four earlier versions, the exact
 /// reverts, the stale edits, and the misses among those.
@@ -30,7 +31,8 @@ fn measure_history(directory: &Path) -> [usize; 6] {
     let read_file =
         |path: &PathBuf| ChunkedFile::read(path, parameters, &std::env::temp_dir()).unwrap();
     let files: Vec<_> = paths.iter().map(read_file).collect();
-    let is_stale = |edited: &_, older: &_, newer: &_| descends_from(edited, older, newer).unwrap();
+    let is_stale =
+        |edited: &_, older: &_, newer: &_| compare_files(edited, older, newer).unwrap().is_reversal;
     let mut totals = [0; 6];
     for index in 2..files.len() {
         let [first, second, third] = [2, 1, 0].map(|distance| &files[index - distance]);

@@ -86,14 +86,14 @@ impl ContentCache {
         self.directory.join("written").join(hash.to_string())
     }
 
-    /// Keeps a copy of `path`, to which a command has written the unsaved content `hash`.
-    pub fn copy_written_file(&self, path: &Path, hash: ContentHash) -> io::Result<()> {
-        let (mut input, copy_path) = (File::open(path)?, self.get_written_path(hash));
-        copy_path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        io::copy(&mut input, &mut File::create(copy_path)?).map(drop)
+    /// Keeps `text`, which has `hash`, and which a command writes to a working file.
+    pub fn keep_written_text(&self, text: &[u8], hash: ContentHash) -> io::Result<()> {
+        let path = self.get_written_path(hash);
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::write(path, text)
     }
 
-    /// Returns the result of `copy_written_file`, if it is intact.
+    /// Returns the result of `keep_written_text`, if it is intact.
     pub async fn find_written_file(&self, content: Content) -> Option<PathBuf> {
         find_intact_file(self.get_written_path(content.hash), content).await
     }

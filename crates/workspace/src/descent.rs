@@ -12,7 +12,7 @@ mod shingles;
 
 use std::io;
 
-use self::lines::restores_only_older_lines;
+use self::lines::count_line_pairs;
 use self::shingles::{ChunkCounts, Run, count_chunks, find_runs};
 pub use self::shingles::{ChunkedFile, Parameters};
 
@@ -39,27 +39,66 @@ const REGION_COUNT: usize = 256;
 const NEIGHBOR_COUNT: usize = 10;
 const UNDISPUTED_BYTES_MIN: u64 = 200;
 
+/// A file is unrelated to a version that has at most one in this many of its chunks or pairs of lines.
+const RELATED_SHARE_DIVISOR: u64 = 4;
+
 struct Evidence {
     runs: Vec<Run>,
     /// The shingle counts of the older, the newer and the edited file.
     lengths: [u64; 3],
 }
 
-/// Returns whether `edited` is an edit of `older` rather than of `newer`.
-pub fn descends_from(
+/// What an edited file has of the change from an older to a newer version.
+pub struct Comparison {
+    /// Whether the bytes alone show an edit of the older version.
+    pub is_reversal: bool,
+    /// False if they show that the file is no such edit: it has the whole change, or is unrelated.
+    pub may_be_reversal: bool,
+    /// Whether the file has a chunk or a pair of lines that the change removed.
+    pub restores_any: bool,
+}
+
+/// Returns how many of the keys of `counts` are in each combination of the three files.
+fn count_combinations(counts: &ChunkCounts) -> impl Fn(u8) -> u64 + use<> {
+    let mut totals = [0; 8];
+    for counts in counts.values() {
+        let [older, newer, edited] = counts.map(|count| u8::from(count > 0));
+        totals[usize::from(older * OLDER + newer * NEWER + edited * EDITED)] += 1;
+    }
+    move |files| totals[usize::from(files)]
+}
+
+pub fn compare_files(
     edited: &ChunkedFile,
     older: &ChunkedFile,
     newer: &ChunkedFile,
-) -> io::Result<bool> {
-    let files = [older, newer, edited];
+) -> io::Result<Comparison> {
+    let (files, mut pair_counts) = ([older, newer, edited], None);
     if let Some(edited) = edited.read_short_text()?
         && let (Some(older), Some(newer)) = (older.read_short_text()?, newer.read_short_text()?)
-        && restores_only_older_lines(&edited, &older, &newer)
     {
-        return Ok(true);
+        pair_counts = Some(count_line_pairs([&older, &newer, &edited]));
     }
-    let counts = count_chunks(files);
-    if keeps_added_chunks(&counts) {
+    let chunk_counts = count_chunks(files);
+    let get_count = count_combinations(pair_counts.as_ref().unwrap_or(&chunk_counts));
+    let [restored, kept, only_older, only_newer] = [RESTORED, KEPT, OLDER, NEWER].map(&get_count);
+    let common = restored + get_count(RESTORED | KEPT);
+    let is_related = common * RELATED_SHARE_DIVISOR > common + kept + get_count(EDITED);
+    // The text has nothing of the change, or lacks at least half of it.
+    let restores_lines = pair_counts.is_some()
+        && restored > 0
+        && ((is_related && kept == 0) || restored >= kept.max(only_older));
+    Ok(Comparison {
+        is_reversal: restores_lines || restores_shingles(files, chunk_counts)?,
+        may_be_reversal: is_related && restored + only_newer > 0,
+        restores_any: restored > 0,
+    })
+}
+
+fn restores_shingles(files: [&ChunkedFile; 3], counts: ChunkCounts) -> io::Result<bool> {
+    // The usual case needs no shingles: most added chunks are kept, and almost none is restored.
+    let [kept, only_newer, restored] = [KEPT, NEWER, RESTORED].map(count_combinations(&counts));
+    if kept > only_newer.max(20 * restored) {
         return Ok(false);
     }
     let lengths = files.map(ChunkedFile::count_shingles);
@@ -67,18 +106,6 @@ pub fn descends_from(
     Ok(evidence.restores_long_runs()
         || evidence.lacks_insertion()
         || evidence.restores_short_runs())
-}
-
-/// The usual case needs no shingles: most added chunks are kept, and almost none is restored.
-fn keeps_added_chunks(counts: &ChunkCounts) -> bool {
-    let mut totals = [0u64; 8];
-    for counts in counts.values() {
-        let [older, newer, edited] = counts.map(|count| u8::from(count > 0));
-        totals[usize::from(older * OLDER + newer * NEWER + edited * EDITED)] += 1;
-    }
-    let [kept, only_newer, restored] =
-        [KEPT, NEWER, RESTORED].map(|files| totals[usize::from(files)]);
-    kept > only_newer.max(20 * restored)
 }
 
 impl Evidence {
@@ -186,7 +213,7 @@ mod tests {
             let parameters = Parameters::choose(file.path(), 100).unwrap();
             ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
         });
-        descends_from(&edited, &older, &newer).unwrap()
+        compare_files(&edited, &older, &newer).unwrap().is_reversal
     }
 
     #[test]
@@ -246,7 +273,7 @@ mod tests {
             let (older, newer) = (export_scene(&scenes[0], 2), export_scene(&scenes[1], 3));
             let verdicts = scenes.map(|mut scene| {
                 scene[1000..1500].reverse();
-                descends_from(&export_scene(&scene, 4), &older, &newer).unwrap()
+                compare_files(&export_scene(&scene, 4), &older, &newer).unwrap().is_reversal
             });
             assert_eq!(verdicts, [true, false], "index={index}");
         }

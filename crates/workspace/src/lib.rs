@@ -39,5 +39,7 @@ pub use self::state::StateFile;
 pub use self::state::file::{FileMode, FileState, FileValue};
 pub use self::state::pins::Pin;
 pub use self::working_copy::ignore::check_patterns;
-pub use self::working_copy::{Entry, Hasher, Installation, Kind, LocalFile, WorkingCopy};
+pub use self::working_copy::{
+    Entry, Hasher, Installation, Kind, LocalFile, ReadWatch, WorkingCopy,
+};
 pub use self::workspace::{Workspace, find_root};

@@ -53,6 +53,14 @@ impl WorkingFile {
         self.file.has_unsaved_work(self.get_value())
     }
 
+    /// Returns whether the file is still at its path, so that a file with it as the source is a copy.
+    pub fn is_copy_source(&self) -> bool {
+        let is_own_version = |source: &VersionReference| Some(source.id) == self.file.get_base_id();
+        self.local.is_some()
+            && !self.file.is_removed
+            && self.file.source.as_ref().is_none_or(is_own_version)
+    }
+
     /// Returns whether the working file has content that no version has.
     pub fn has_unsaved_content(&self) -> bool {
         let source_content = self.file.source.as_ref().map(|source| source.content);

@@ -1,6 +1,6 @@
 //! What workspace commands report. Paths are relative to the workspace root.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use deltastore_client::{ChangeDocument, Error, Lock, describe_causes};
@@ -256,6 +256,9 @@ pub struct StatusReport {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ignored: Option<Vec<String>>,
     pub late_writes: Vec<LateWrite>,
+    /// By path, the version that each named file derives from.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub versions: BTreeMap<String, VersionId>,
     /// The files marked by `edit`.
     pub open: Vec<String>,
     pub conflicts: Vec<Conflict>,
@@ -290,9 +293,9 @@ pub struct SaveReport {
     pub conflicts: Vec<Conflict>,
     /// The new files that were left out because another program is writing them, or denies reading them.
     pub skipped: Vec<String>,
-    /// The files that were saved as edits of an earlier version, because their bytes show that.
+    /// The files that were saved as edits of an earlier version, by `StalePolicy::Conflict`.
     pub stale: Vec<String>,
-    /// The locked files that seem to be edits of an earlier version, each with the version that it
+    /// The files that seem to be edits of an earlier version, each with the version that it
     /// seems to lack. If there are any, nothing new was saved.
     pub suspected: Vec<Conflict>,
     pub late_writes: Vec<LateWrite>,

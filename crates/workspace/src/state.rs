@@ -7,6 +7,7 @@ pub(crate) mod numbering;
 pub(crate) mod operations;
 pub(crate) mod pending;
 pub(crate) mod pins;
+pub(crate) mod replacements;
 pub(crate) mod sentinels;
 pub(crate) mod setting;
 pub(crate) mod table;

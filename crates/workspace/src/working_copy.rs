@@ -92,6 +92,18 @@ pub struct Installation {
 /// Computes the hash of a large file with the given state.
 pub type Hasher<'a> = &'a (dyn Fn(&FileState, &File) -> io::Result<ContentHash> + Sync);
 
+/// Evidence of whether any program has read a working file. A failure only loses evidence.
+pub trait ReadWatch {
+    /// Returns whether `local` was read since it was last written.
+    fn was_read(&self, local: &LocalFile) -> bool;
+    /// Watches the file `key`, which was just written to `location` with `stat`. Returns its new metadata.
+    fn start_watch(&self, key: &str, location: &str, stat: FileStat) -> Option<FileStat>;
+    /// Returns the inode of the watched file of `key`, if no program has read it.
+    fn find_unread_inode(&self, key: &str) -> Option<u64>;
+    /// Ends the watch of `key`, or passes it to `new_key`.
+    fn end_watch(&self, key: &str, new_key: Option<&str>);
+}
+
 /// A tree of working files. No method follows a symbolic link or leaves the tree, and none replaces
 /// or removes a file that differs from the `LocalFile` that it is given.
 pub trait WorkingCopy: Send + Sync {
@@ -105,6 +117,10 @@ pub trait WorkingCopy: Send + Sync {
 
     fn describe_error(&self, location: &str, error: io::Error) -> Error {
         Error::from_io(&self.get_path(location), error)
+    }
+
+    fn get_read_watch(&self) -> Option<&dyn ReadWatch> {
+        None
     }
 
     fn list_directory(&self, location: &str) -> Result<Vec<Entry>>;

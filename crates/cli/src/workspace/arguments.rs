@@ -2,8 +2,10 @@
 
 use std::path::PathBuf;
 
+use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand, ValueEnum};
+use deltastore_model::VersionId;
 use deltastore_model::api::ChangeSelector;
 use deltastore_workspace::ConflictPolicy;
 use deltastore_workspace::commands::{SyncOptions, SyncTarget};
@@ -160,6 +162,11 @@ pub enum InnerCommand {
     },
 }
 
+fn parse_loaded_version(text: &str) -> anyhow::Result<(PathBuf, VersionId)> {
+    let (path, id) = text.rsplit_once('=').context("expected PATH=VERSION")?;
+    Ok((path.into(), id.parse().context("VERSION must be a full version id")?))
+}
+
 #[derive(Args)]
 pub struct SaveArguments {
     /// Files or directories [default: the whole workspace]
@@ -175,12 +182,15 @@ pub struct SaveArguments {
     /// Save files that a program has open for writing, although they may be incomplete
     #[arg(long)]
     pub allow_busy: bool,
-    /// Do not check whether an edit was made from a version that `sync` has replaced
+    /// Do not check whether an edit was made from a version that a command has replaced
     #[arg(long)]
     pub trust_parents: bool,
-    /// Save a locked file that seems to be such an edit as a second head
+    /// Save a file that seems to be such an edit as a second head
     #[arg(long, conflicts_with = "trust_parents")]
     pub save_stale: bool,
+    /// The version of PATH that the editor loaded, as `status PATH --json` names it; repeatable
+    #[arg(long, value_name = "PATH=VERSION", value_parser = parse_loaded_version, conflicts_with = "trust_parents")]
+    pub loaded: Vec<(PathBuf, VersionId)>,
     /// Save a new file that resembles a deleted one as a rename of it, without asking
     #[arg(long)]
     pub accept_renames: bool,

@@ -314,9 +314,7 @@ format!("Saved {files} as change {change:.SHORT_ID_DIGITS$}{}.", number.unwrap_o
             };
             write_line(text, &summary);
             write_number(text, report.number);
-            let explanation = "Its bytes descend from a version that `sync` had replaced, as when an \
-                               editor keeps a file loaded. That version is its parent. If you changed \
-                               those lines back on purpose, resolve with --take and your own head.";
+            let explanation = "Its parent is the version that it seems to be an edit of.";
             self.write_paths(text, "stale", &report.stale, explanation);
             let explanation = "It is an old version, so it was not saved. Run `deltastore sync`; \
                                `deltastore restore` brings an old version back.";

@@ -36,6 +36,7 @@ mod save_checks;
 mod saves;
 #[cfg(target_os = "linux")]
 mod server_changes;
+mod stale_edits;
 mod targets;
 mod templates;
 mod unix;

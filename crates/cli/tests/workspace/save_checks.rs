@@ -9,7 +9,7 @@ use crate::merges::edit_line;
 use crate::unmerged_edits::{assert_lines, save_line, save_rename, start_marked_merge};
 use crate::user::{User, create_content, list_fields, start_pair};
 
-fn create_long_text() -> String {
+pub fn create_long_text() -> String {
     (1..=1000).map(|number| format!("line {number}\n")).collect()
 }
 
@@ -19,8 +19,20 @@ fn create_insertion(seed: u64) -> String {
     lines.chunks(10).map(|bytes| format!("{bytes:?}\n")).collect::<String>() + "inserted"
 }
 
-fn write_stale_edit(user: &User) {
+pub fn write_stale_edit(user: &User) {
     user.write_file("a", create_long_text().replace("line 900\n", "stale\n"));
+}
+
+/// Checks that `save` refuses `path`, and then stores it as an edit of an earlier version. Returns its id.
+pub fn save_stale_edit(user: &User, path: &str) -> serde_json::Value {
+    let report = user.run_json(&["save", "-m", "edit"], 3);
+    assert_eq!(
+        (list_fields(&report["suspected"], "path"), &report["files"]),
+        (vec![path], &json!([]))
+    );
+    let report = user.run_json(&["save", "-m", "edit", "--save-stale"], 3);
+    assert_eq!(report["stale"], json!([path]));
+    report["files"][0]["id"].clone()
 }
 
 #[test]
@@ -68,7 +80,7 @@ fn resolve_refuses_a_stale_edit() {
     save_line(&ann, "a", 100, "later", 0);
     bob.run_json(&["sync"], 3);
     assert_eq!(list_fields(&bob.run_json(&["resolve", "a"], 3)["refused"], "path"), ["a"]);
-    bob.run_json(&["save", "-m", "edit"], 3);
+    save_stale_edit(&bob, "a");
     bob.run_json(&["resolve", "a"], 0);
     assert_lines(&bob, "a", &["inserted", "later", "stale"]);
 }
@@ -86,7 +98,7 @@ fn a_stale_edit_is_found_after_a_rename() {
         } else {
             bob.run_json(&["mv", "a", "new/a"], 0);
         }
-        assert_eq!(bob.run_json(&["save", "-m", "move"], 3)["stale"], json!(["new/a"]));
+        save_stale_edit(&bob, "new/a");
         bob.run_json(&["resolve", "a", "--into", "new/a"], 3);
         bob.run_json(&["resolve", "new/a"], 0);
         assert_lines(&bob, "new/a", &["inserted", "stale"]);
@@ -102,7 +114,8 @@ fn a_stale_edit_is_found_after_resolve_rewrote_the_file() {
     bob.run_json(&["save", "-m", "edit", "--keep-open"], 3);
     assert_eq!(bob.run_json(&["resolve", "a"], 0)["updated"], json!(["a"]));
     write_stale_edit(&bob);
-    save_line(&bob, "a", 950, "second", 3);
+    edit_line(&bob, "a", 950, "second");
+    save_stale_edit(&bob, "a");
     assert_eq!(ann.get_heads("a").len(), 2);
 }
 
@@ -116,7 +129,7 @@ fn a_stale_edit_is_found_after_a_purge_of_its_parent() {
     let id = ann.get_heads("a")[0]["id"].as_str().unwrap().to_owned();
     ann.run_json(&["purge", "game/a", "--version", &id, "--yes"], 0);
     write_stale_edit(&bob);
-    assert_eq!(bob.run_json(&["save", "-m", "edit"], 3)["stale"], json!(["a"]));
+    save_stale_edit(&bob, "a");
 }
 
 #[test]
@@ -151,7 +164,7 @@ fn a_stale_edit_is_found_after_a_reverted_restore_or_undo() {
         };
         bob.run_json(&["revert", "a"], 0);
         write_stale_edit(&bob);
-        assert_eq!(bob.run_json(&["save", "-m", "edit"], 3)["stale"], json!(["a"]));
+        save_stale_edit(&bob, "a");
     }
 }
 
@@ -182,6 +195,7 @@ fn a_stale_edit_is_found_after_an_undo_or_a_restore() {
         }
         save_line(&bob, path, 900, "bob", if is_stale { 3 } else { 0 });
         if is_stale {
+            save_stale_edit(&bob, path);
             bob.run_json(&["resolve", path], 0);
         }
         let is_overwritten = is_stale && !is_saved;
@@ -209,7 +223,7 @@ fn a_stale_edit_is_found_after_a_carried_edit_an_exclusion_or_a_change_of_case()
             save_rename(&bob, "A", "a", 0);
         }
         write_stale_edit(&bob);
-        assert_eq!(bob.run_json(&["save", "-m", "edit"], 3)["stale"], json!(["a"]));
+        save_stale_edit(&bob, "a");
         bob.run_json(&["resolve", "a"], 0);
         assert_lines(&bob, "a", &["ann", "stale"]);
     }
@@ -236,7 +250,8 @@ fn a_stale_edit_is_found_after_a_saved_rename() {
         bob.run_json(&["sync"], 0);
         if is_stale {
             bob.write_file("b", create_long_text());
-            save_line(&bob, "b", 900, "bob", 3);
+            edit_line(&bob, "b", 900, "bob");
+            save_stale_edit(&bob, "b");
             bob.run_json(&["resolve", "b"], 0);
         } else {
             save_line(&bob, "b", 900, "bob", 0);
@@ -257,7 +272,8 @@ fn a_stale_edit_is_found_after_two_saved_renames() {
             bob.run_json(&["sync"], 0);
         }
         bob.write_file("c", create_long_text());
-        save_line(&bob, "c", 900, "bob", 3);
+        edit_line(&bob, "c", 900, "bob");
+        save_stale_edit(&bob, "c");
         bob.run_json(&["resolve", "c"], 0);
         assert_lines(&bob, "c", &["ann", "bob"]);
     }
@@ -305,30 +321,17 @@ fn a_merged_line_can_be_changed_back() {
     assert!(output.status.success(), "the reversal is taken for a stale edit");
 }
 
-/// Bob changes Ann's line back together with another edit, which is saved as a stale one.
-fn check_reversal_with_an_edit(takes_own_head: bool) {
+#[test]
+fn a_reversal_with_an_edit_never_becomes_a_head_that_a_merge_undoes() {
     let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
     save_line(&ann, "a", 5, "ann", 0);
     bob.run_json(&["sync"], 0);
     write_stale_edit(&bob);
     let expected_text = bob.read_text("a");
-    let report = bob.run_json(&["save", "-m", "reverse"], 3);
-    let arguments = ["resolve", "a", "--take", report["files"][0]["id"].as_str().unwrap()];
-    bob.run_json(if takes_own_head { &arguments } else { &arguments[..2] }, 0);
+    assert_eq!(bob.run_json(&["save", "-m", "reverse"], 3)["files"], json!([]));
+    bob.run_json(&["save", "-m", "reverse", "--trust-parents"], 0);
     ann.run_json(&["sync"], 0);
-    assert!(ann.read_text("a") == expected_text, "the merge undid the reversal");
-}
-
-#[test]
-fn a_reversal_with_an_edit_survives_if_its_head_is_taken() {
-    check_reversal_with_an_edit(true);
-}
-
-/// The same commands must keep Ann's line if a stale editor buffer wrote those bytes.
-#[test]
-#[should_panic(expected = "the merge undid the reversal")]
-fn a_reversal_with_an_edit_survives_a_merge() {
-    check_reversal_with_an_edit(false);
+    assert_eq!(ann.read_text("a"), expected_text);
 }
 
 #[test]
@@ -410,7 +413,7 @@ fn a_stale_edit_is_refused_after_a_saved_rename_and_an_unsaved_one() {
             );
         }
         bob.run_json(&["mv", path, "a"], 0);
-        bob.run_json(&["save", "-m", "edit"], 3);
+        save_stale_edit(&bob, "a");
         bob.run_json(&["resolve", "a"], 0);
         assert_lines(&bob, "a", &["ann", "stale"]);
     }
@@ -454,7 +457,7 @@ fn a_stale_edit_at_the_old_path_is_found_after_a_repeated_rename() {
             false => fs::remove_file(bob.root.join("b")).unwrap(),
         }
         bob.run_json(&["mv", "a", "b"], 0);
-        assert_eq!(bob.run_json(&["save", "-m", "rename"], 3)["stale"], json!(["b"]));
+        save_stale_edit(&bob, "b");
     }
 }
 
@@ -476,7 +479,6 @@ fn the_undo_of_a_move_over_another_file_is_no_stale_edit() {
     }
 }
 
-/// Known issue: a saved deletion counts as an editor's write, which ends the check.
 fn check_stale_edit_after_reversed_deletion(arguments: &[&str]) {
     let (_cluster, ann, bob) = start_pair(&[("a", &create_long_text())]);
     save_line(&ann, "a", 5, "ann", 0);
@@ -484,18 +486,19 @@ fn check_stale_edit_after_reversed_deletion(arguments: &[&str]) {
         bob.run_json(arguments, 0);
     }
     write_stale_edit(&bob);
-    let output = bob.create_command(&["save", "-m", "edit"]).output().unwrap();
-    assert!(!output.status.success(), "the stale edit is missed");
+    let report = bob.run_json(&["save", "-m", "edit"], 3);
+    assert_eq!(
+        (list_fields(&report["suspected"], "path"), &report["files"]),
+        (vec!["a"], &json!([]))
+    );
 }
 
 #[test]
-#[should_panic(expected = "the stale edit is missed")]
 fn a_stale_edit_is_found_after_the_undo_of_an_own_deletion() {
     check_stale_edit_after_reversed_deletion(&["undo", "3"]);
 }
 
 #[test]
-#[should_panic(expected = "the stale edit is missed")]
 fn a_stale_edit_is_found_after_the_restore_of_an_own_deletion() {
     check_stale_edit_after_reversed_deletion(&["restore", "a", "--change", "2"]);
 }

@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::common::proxy::{Proxy, Verdict};
+use crate::save_checks::save_stale_edit;
 use crate::user::{create_content, list_fields, start_pair};
 
 fn edit_content(content: &[u8], offset: usize) -> Vec<u8> {
@@ -22,7 +23,8 @@ fn an_edit_of_a_replaced_version_has_that_version_as_its_parent() {
             ann.save_file(path, &newest, 0);
         }
         bob.run_json(&["sync"], 0);
-        let id = bob.save_file(path, edit_content(&loaded, 300), 3);
+        bob.write_file(path, edit_content(&loaded, 300));
+        let id = save_stale_edit(&bob, path);
         let heads = bob.get_heads(path);
         assert_eq!(heads.iter().find(|head| head["id"] == id).unwrap()["parents"][0], loaded_id);
         bob.write_file(path, edit_content(&newest, 300));
@@ -44,7 +46,8 @@ fn an_editor_that_writes_a_deleted_file_again_makes_a_conflict() {
     ann.run_json(&["rm", "loaded", "unrelated"], 0);
     ann.run_json(&["save", "-m", "delete"], 0);
     bob.run_json(&["sync"], 0);
-    bob.save_file("loaded", edit_content(&loaded, 9), 3);
+    bob.write_file("loaded", edit_content(&loaded, 9));
+    save_stale_edit(&bob, "loaded");
     bob.save_file("unrelated", create_content(2, 400), 0);
 }
 
@@ -139,7 +142,9 @@ fn the_check_for_stale_edits_downloads_only_deltas() {
             bob.write_file(&format!(".deltastore/cache/replaced/{older_id}"), &newer);
         }
         let edited = edit_content(if is_stale { &older } else { &newer }, 2 << 20);
-        bob.use_proxy(&proxy).save_file(path, edited, if is_stale { 3 } else { 0 });
+        bob.write_file(path, edited);
+        bob.use_proxy(&proxy)
+            .run_json(&["save", "-m", "edit", "--save-stale"], if is_stale { 3 } else { 0 });
         let byte_count = proxy.take_byte_count();
         assert_eq!(byte_count > 100_000, is_damaged, "byte_count={byte_count}");
         assert_eq!(bob.get_heads(path).len(), 1 + usize::from(is_stale));

@@ -11,6 +11,7 @@ mod local_bases;
 pub(crate) mod permissions;
 pub(crate) mod prune;
 pub(crate) mod recovery;
+mod replacements;
 pub(crate) mod writer;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -22,6 +23,7 @@ use crate::commands::executor::aliases::{record_aliases, rename_aliases};
 use crate::commands::executor::ignore_files::{prune_ignore_files, retain_ignore_files};
 use crate::commands::executor::permissions::update_moved_permissions;
 use crate::commands::executor::prune::prune_directories;
+use crate::commands::executor::replacements::{finish_replacements, record_replacements};
 use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
 use crate::commands::held_locks::{lock_for_edit, release_keys};
 use crate::commands::lost_versions::retained_files::{retain_lost_contents, settle_retained_files};
@@ -33,7 +35,7 @@ use crate::plan::resolve::check_not_carried;
 use crate::plan::{Plan, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
-use crate::state::file::{FileState, RenameOrigin};
+use crate::state::file::FileState;
 use crate::state::pending::{MarkedMerge, PendingRename};
 use crate::state::{State, Update, setting};
 use crate::working_copy::{LocalFile, get_local_value};
@@ -203,9 +205,11 @@ pub async fn apply_plan(
     }
     let merges = list_marked_merges(&workspace.state, &plan)?;
     record_replaced_spellings(workspace, &plan)?;
+    let replacing = record_replacements(workspace, &plan.writes, &mut plan.update)?;
     commit_intentions(workspace, &mut plan, &merges)?;
     let (mut update, mut absent_keys) = (Update::default(), HashSet::new());
-    let results = perform_writes(workspace, depot, &plan.writes).await?;
+    let mut results = perform_writes(workspace, depot, &plan.writes).await?;
+    finish_replacements(workspace, (&plan.writes, &mut results), replacing, &mut update);
     for (write, result) in plan.writes.iter().zip(&results) {
         record_result(write, result, &mut update, &mut applied);
         let is_absent = match result {
@@ -225,16 +229,6 @@ pub async fn apply_plan(
     let renames = Vec::from_iter(plan.list_renames().map(|(old, new)| (&*old.key, &*new.key)));
     update_moved_permissions(workspace, plan.writes.iter().map(|write| &*write.key), &renames)?;
     let mut update = Update::default();
-    workspace.state.change_setting(&mut update, setting::RENAME_ORIGINS, |origins| {
-        // The old path of an unsaved rename still has its parent.
-        let synced = plan.list_renames().filter(|(old, _)| !old.target.is_tracked());
-        let added = Vec::from_iter(synced.filter_map(|(old, new)| {
-            let renamed = new.target.base.filter(|base| base.value == new.value)?;
-            let origin = RenameOrigin::from_state(&old.target, origins.get(&old.key), renamed)?;
-            Some((new.key.clone(), origin))
-        }));
-        origins.extend(added)
-    })?;
     workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
         for (Write { key, .. }, _) in
             plan.writes.iter().zip(&results).filter(|(_, result)| result.is_ok())

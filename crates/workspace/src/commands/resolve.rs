@@ -455,7 +455,7 @@ async fn take_head(
             true => (FileState::create_at_head(head, &file.shown_heads), head_value),
             false => (FileState { is_removed: true, ..file.clone() }, None),
         };
-        let mut target = target.succeed_state(file, false);
+        let mut target = target.succeed_state(file);
         if let Some(path) = spelling {
             target.source = workspace.prefix.create_reference(&head.path, Some(head.base))?;
             target.path = path.into();
@@ -522,7 +522,7 @@ async fn move_edit(
         source: workspace.prefix.create_reference(&old.file.path, old.file.base)?,
         ..FileState::create_untracked(path)
     };
-    let target = target.succeed_state(&new.file.clone().forget_written_value(), false);
+    let target = target.succeed_state(&new.file);
     let new_key = new.key.clone();
     rename_over(workspace, depot, old, new, target).await?;
     plan_entry(&workspace.prefix, observe_keys(workspace, [&*new_key])?.remove(0))

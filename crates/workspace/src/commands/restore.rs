@@ -432,16 +432,7 @@ async fn restore_values(
             respell_absent_file(&mut working, workspace.prefix.get_relative_path(&version.path));
         }
         match (renamed, create_restore_write(working, saved)) {
-            (Some(renamed), write) => {
-                let unsaved = renames.iter().find(|(_, new_key)| *new_key == renamed.key);
-                if let Some((key, _)) = unsaved.filter(|(key, _)| !selection.contains(key)) {
-                    let file = workspace.state.find_file(key, key)?;
-                    plan.update.put_file(key, &file.record_moved_value(write.value));
-                }
-                let mut removal = renamed.create_removal();
-                removal.target = removal.target.record_moved_value(write.value);
-                plan.add_rename(removal, write);
-            }
+            (Some(renamed), write) => plan.add_rename(renamed.create_removal(), write),
             (None, write) => plan.writes.push(write),
         }
     }

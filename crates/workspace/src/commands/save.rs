@@ -47,6 +47,7 @@ use crate::commands::save::resumption::{
     clear_pending_checks, confirm_deletions, record_pending_checks, repeat_final_steps,
     report_saved_collisions,
 };
+use crate::commands::save::stale::LoadedVersions;
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::save::writers::exclude_open_files;
 use crate::commands::sync::verify::forget_lost_versions;
@@ -81,10 +82,10 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The sites load the bases of this many files while those are hashed.
 const PRELOADED_BASE_COUNT: usize = 8;
 
-/// What `save` does with an edit whose bytes seem to descend from a version that was replaced since.
+/// What `save` does with an edit that seems to be of a version that a command has replaced since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum StalePolicy {
-    /// Stores nothing if the workspace has locked the file, and otherwise acts like `Conflict`.
+    /// Stores nothing.
     #[default]
     Ask,
     /// Takes every edit for one of the synced version, without comparing bytes.
@@ -103,6 +104,8 @@ pub struct SaveOptions {
     /// Saves files that a program has open for writing.
     pub allows_busy_files: bool,
     pub on_stale: StalePolicy,
+    /// Replaces all other evidence of a stale edit for its files.
+    pub loaded_versions: LoadedVersions,
     /// Saves files that another holder has locked, and files with conflict markers.
     pub is_forced: bool,
     /// Decides on the new files that resemble a deleted one of another name. Without it they are new.
@@ -473,7 +476,7 @@ async fn save_unsaved(
     detect_renames(&workspace.prefix, &mut unsaved)?;
     detect_edited_renames(workspace, depot, &mut unsaved, options.confirm_renames).await?;
     let heads = fetch_neighbors(workspace, depot, &unsaved).await?;
-    choose_parents(workspace, depot, &mut unsaved, &heads, options.on_stale, report).await?;
+    choose_parents(workspace, depot, &mut unsaved, &heads, options, report).await?;
     if report.is_refused() {
         return Ok(());
     }

@@ -48,6 +48,12 @@ pub fn get_status(workspace: &mut Workspace, selection: &Selection) -> Result<St
     );
     report.failures.extend(find_unmatched_paths(&workspace.state, selection, keys.iter()));
     report.late_writes = workspace.files.find_late_writes();
+    for key in selection.list_roots().filter(|key| !key.is_empty()) {
+        let file = workspace.state.find_file(key, key)?;
+        let parent_id = file.base.filter(|base| base.value.is_some()).map(|base| base.id);
+        let id = file.source.map(|source| source.id).or(parent_id);
+        report.versions.extend(id.map(|id| (file.path, id)));
+    }
     Ok(report)
 }
 

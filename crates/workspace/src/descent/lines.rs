@@ -1,55 +1,36 @@
-//! Telling from its lines which version a text descends from, however short the edit between them.
+//! Comparing texts by their pairs of adjacent lines, which shows the shortest edit.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-fn split_lines(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    text.split_inclusive(|&byte| byte == b'\n')
-}
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// Returns each pair of adjacent lines, after the last of `anchors` that precedes its second line.
-/// An empty slice stands for the start and for the end.
-fn collect_line_pairs<'a>(text: &'a [u8], anchors: &HashSet<&[u8]>) -> HashSet<[&'a [u8]; 3]> {
-    let boundary = &text[..0];
-    let (mut anchor, mut previous, mut pairs) = (boundary, boundary, HashSet::new());
-    for line in split_lines(text).chain([boundary]) {
-        pairs.insert([anchor, previous, line]);
-        previous = line;
-        if anchors.contains(line) {
-            anchor = line;
+use super::shingles::ChunkCounts;
+
+/// Returns the hash of each pair of adjacent lines, without the white space at their ends, which editors
+/// convert. A repeated pair is hashed with the last unique pair before it.
+fn hash_line_pairs(text: &[u8]) -> impl Iterator<Item = u64> {
+    let lines = text.split_inclusive(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
+    let (mut previous, mut pairs, mut counts) = (0, Vec::new(), HashMap::<_, usize>::new());
+    for line in lines.chain([&b"\0"[..]]) {
+        let pair = xxh3_64_with_seed(line, std::mem::replace(&mut previous, xxh3_64(line)));
+        *counts.entry(pair).or_default() += 1;
+        pairs.push(pair);
+    }
+    let mut anchor = 0;
+    pairs.into_iter().map(move |pair| {
+        if counts[&pair] > 1 {
+            return xxh3_64_with_seed(&pair.to_le_bytes(), anchor);
         }
-    }
-    pairs
+        anchor = pair;
+        pair
+    })
 }
 
-/// Returns `text` without the white space at the ends of its lines, each of which ends with LF.
-fn normalize_line_ends(text: &[u8]) -> Vec<u8> {
-    split_lines(text).flat_map(|line| line.trim_ascii_end().iter().chain(b"\n")).copied().collect()
-}
-
-/// Like `restores_only_older_pairs`, also if an editor has converted or trimmed the ends of the lines.
-pub fn restores_only_older_lines(edited: &[u8], older: &[u8], newer: &[u8]) -> bool {
-    let texts = [edited, older, newer];
-    let normalized = texts.map(normalize_line_ends);
-    let normalized = normalized.each_ref().map(Vec::as_slice);
-    restores_only_older_pairs(texts)
-        || (normalized != texts && restores_only_older_pairs(normalized))
-}
-
-/// Returns whether the edited one of `texts` has adjacent lines that only the older has, and none that only
-/// the newer has: in the whole text, or after the same unique line, which distinguishes repeated lines.
-/// Versions without a common line are a replacement, and give no evidence.
-fn restores_only_older_pairs(texts: [&[u8]; 3]) -> bool {
-    let mut line_counts = HashMap::<_, [usize; 3]>::new();
+/// Like `count_chunks`, for the pairs of lines of `texts`.
+pub fn count_line_pairs(texts: [&[u8]; 3]) -> ChunkCounts {
+    let mut counts = ChunkCounts::new();
     for (index, text) in texts.into_iter().enumerate() {
-        split_lines(text).for_each(|line| line_counts.entry(line).or_default()[index] += 1);
+        hash_line_pairs(text).for_each(|pair| counts.entry(pair).or_default()[index] += 1);
     }
-    let restores_pairs = |anchors: HashSet<&[u8]>| {
-        let [edited, older, newer] = texts.map(|text| collect_line_pairs(text, &anchors));
-        older.difference(&newer).any(|pair| edited.contains(pair))
-            && !newer.difference(&older).any(|pair| edited.contains(pair))
-    };
-    let unique_lines = line_counts.iter().filter(|(_, counts)| **counts == [1; 3]);
-    line_counts.values().any(|&[_, older_count, newer_count]| older_count.min(newer_count) > 0)
-        && (restores_pairs(HashSet::new())
-            || restores_pairs(unique_lines.map(|(line, _)| *line).collect()))
+    counts
 }

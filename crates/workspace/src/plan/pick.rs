@@ -191,9 +191,7 @@ fn plan_pick(
     };
     match destination {
         Some(destination) if ours.is_some() => {
-            let (mut removal, write) = (current.create_removal(), create_write(destination));
-            removal.target = removal.target.record_moved_value(write.value);
-            plan.add_rename(removal, write)
+            plan.add_rename(current.create_removal(), create_write(destination))
         }
         destination => plan.writes.extend(
             Some(create_write(destination.unwrap_or(current)))

@@ -95,13 +95,7 @@ pub fn is_replaceable_merge(marked: &BTreeMap<String, MarkedMerge>, working: &Wo
 /// Returns the write that gives `working` the result of a merge, as unsaved work.
 pub fn create_merge_write(working: WorkingFile, text: MergedText, mode: FileMode) -> Write {
     let value = FileValue::from_bytes(&text.bytes, mode);
-    // `undo` reverses a change on purpose, which `save` must not take for a stale edit.
     let target = FileState { source: None, ..working.file.clone() };
-    let target = if text.heads.is_empty() {
-        target.record_written_value(value)
-    } else {
-        target.forget_written_value()
-    };
     // A file without a parent would become a new one if it were renamed before it is saved.
     let target =
         FileState { base: target.base.or(text.heads.first().map(|head| head.base)), ..target };

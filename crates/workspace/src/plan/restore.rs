@@ -19,7 +19,7 @@ pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
     if let Some(source) = file.source.as_ref().filter(|s| Some(s.id) == file.get_base_id()) {
         target.path = prefix.get_relative_path(&source.path).into();
     }
-    target.forget_written_value()
+    target
 }
 
 /// Returns the keys of the edited new `files` that are a new path of one of `renames`, but may be copies:
@@ -139,10 +139,5 @@ pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> 
     let source = Some(version.clone())
         .filter(|_| is_respelled || Some(value) != working.file.get_base_value());
     let target = FileState { source, is_removed: false, ..working.file.clone() };
-    // After a rename it has no source, and `save` must not take it for a stale edit.
-    let target = match Some(value) == working.file.get_base_value() {
-        true => target.forget_written_value(),
-        false => target.record_written_value(value),
-    };
     working.create_write_from(target, Some(value), WriteSource::Version(version.into()))
 }

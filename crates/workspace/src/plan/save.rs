@@ -11,13 +11,11 @@ use deltastore_model::{CopySource, ErrorCode, fold_path};
 
 use crate::names::is_marker;
 use crate::plan::WorkingFile;
-use crate::plan::renames::find_source_key;
 use crate::prefix::Prefix;
 use crate::remote::rights::Rights;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::State;
-use crate::state::file::{Base, FileMode, FileState, FileValue, has_content};
 use crate::state::pending::PendingEntry;
 use crate::working_copy::get_local_value;
 use crate::working_copy::scan::Candidate;
@@ -177,36 +175,6 @@ pub fn list_saved_renames(prefix: &Prefix, entries: &[PendingEntry]) -> Vec<(Str
         deleted.contains(&old_key).then(|| (old_key, fold_path(&entry.path)))
     };
     entries.iter().filter_map(find_rename).collect()
-}
-
-/// Returns whether `entry` saves content that neither the parent of `file` has nor a command wrote. Only
-/// that shows which version an editor holds.
-pub fn is_editor_write(prefix: &Prefix, file: &FileState, entry: &PendingEntry) -> bool {
-    let Some(value) = entry.value else { return true };
-    let mut known = file.get_base_value().into_iter().chain(file.get_written_value());
-    let is_taken_head = entry.is_copy && entry.parents.len() > 1;
-    // `resolve --into` has moved it here.
-    let is_carried = has_content(&file.shown_heads)
-        && find_source_key(prefix, &fold_path(&file.path), file).is_some();
-    !(is_taken_head || is_carried || known.any(|known| known.content == value.content))
-}
-
-/// Returns the versions of `file`, other than its parent, that `value` may have been written from.
-/// `renamed_bases` are those of its old path.
-pub fn list_loaded_versions(
-    file: &FileState,
-    renamed_bases: &[Base],
-    value: FileValue,
-) -> Vec<Base> {
-    let get_content = |base: &Base| base.value.map(|value| value.content);
-    let base_content = file.base.as_ref().and_then(get_content);
-    let is_edit = value.mode != FileMode::SymbolicLink
-        && value.content.size > 0
-        && Some(value.content) != base_content
-        && file.get_written_value().is_none_or(|written| written.content != value.content);
-    let loaded = file.list_loaded_bases().chain(renamed_bases.iter().copied());
-    let differs = |base: &Base| base.value.is_some() && get_content(base) != base_content;
-    loaded.filter(|base| is_edit && differs(base)).collect()
 }
 
 #[cfg(test)]

@@ -50,7 +50,7 @@ fn choose_step(file: &FileState, heads: &[Head], policy: ConflictPolicy) -> Step
         Some(head) => FileState::create_at_head(head, heads),
         None => FileState::create_untracked(&file.path),
     };
-    let target = target.succeed_state(file, false);
+    let target = target.succeed_state(file);
     let record_heads =
         |FileState { base, equal_heads, shown_heads, earlier_bases, path, .. }| {
             let has_own_spelling = file.source.is_some() || file.get_base_value().is_none();
@@ -320,7 +320,7 @@ mod tests {
         let heads = [create_head(2, Some(7)), create_head(3, Some(8)), create_head(4, None)];
         let file = create_file(1, Some(6));
         assert_eq!(choose_step(&file, &heads, ConflictPolicy::Fail), Step::Undecided);
-        let expected = FileState::create_at_head(&heads[1], &heads).succeed_state(&file, false);
+        let expected = FileState::create_at_head(&heads[1], &heads).succeed_state(&file);
         assert_eq!(choose_step(&file, &heads, ConflictPolicy::Newest), Step::Advance(expected));
     }
 

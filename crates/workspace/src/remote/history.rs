@@ -105,6 +105,10 @@ impl Depot<'_> {
             Some((version, base)) => {
                 file.path = self.prefix.get_relative_path(&version.path).into();
                 file.base = Some(base);
+                // The state that recorded a sync of this version may have been deleted.
+                let parent = bases.find(|(parent, _)| version.parents.contains(&parent.id));
+                let earlier = parent.map(|(_, base)| EarlierBase { base, may_be_loaded: true });
+                file.earlier_bases = Vec::from_iter(earlier);
                 file.stat = local.get_reliable_stat().filter(|_| equal.is_some());
             }
             None if log.first().is_some_and(|version| version.deleted) => {

@@ -8,7 +8,7 @@ pub use deltastore_model::FileMode;
 use deltastore_model::{ChangeId, Content, ContentHash, StorageKey, VersionId};
 use serde::{Deserialize, Serialize};
 
-/// A save may download each of them, as a delta, to find the one that an edit descends from.
+/// If a restore loses the parent of a file, the latest of them that is stored replaces it.
 const EARLIER_BASE_COUNT_MAX: usize = 4;
 
 /// What two copies of a file must share to be equal.
@@ -87,7 +87,7 @@ pub fn is_conflict(heads: &[Head]) -> bool {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EarlierBase {
     pub base: Base,
-    /// Whether no edit was saved since, so that an editor may still hold this version.
+    /// Whether an editor may hold this version, although the file has no `Replacement`.
     pub may_be_loaded: bool,
 }
 
@@ -112,7 +112,7 @@ pub struct FileState {
     pub is_open: bool,
     /// Set by `rm`: the working file is missing on purpose.
     pub is_removed: bool,
-    /// The latest first. `record_written_value` puts an entry with the id of `base` before them.
+    /// The latest first.
     pub earlier_bases: Vec<EarlierBase>,
 }
 
@@ -170,85 +170,19 @@ impl FileState {
         Self { source: None, is_open: false, is_removed: true, ..self.clone() }
     }
 
-    /// Returns this state as the successor of `previous`. After an edit, no editor holds an earlier
-    /// version.
-    pub fn succeed_state(mut self, previous: &Self, is_edit: bool) -> Self {
-        if let Some(value) = previous.get_written_value() {
-            let state = self.succeed_state(&previous.clone().forget_written_value(), is_edit);
-            let is_unsaved = !is_edit && state.get_base_value() == previous.get_base_value();
-            return if is_unsaved { state.record_written_value(value) } else { state };
-        }
-        let replaced = previous.base.map(|base| EarlierBase { base, may_be_loaded: true });
+    /// Returns this state as the successor of `previous`.
+    pub fn succeed_state(mut self, previous: &Self) -> Self {
+        let replaced = previous.base.map(|base| EarlierBase { base, may_be_loaded: false });
         let earlier = replaced.into_iter().chain(previous.earlier_bases.iter().copied());
-        let earlier = earlier.filter(|earlier| Some(earlier.base) != self.base);
+        let earlier = earlier.filter(|earlier| Some(earlier.base.id) != self.get_base_id());
         self.earlier_bases = earlier.take(EARLIER_BASE_COUNT_MAX).collect();
-        self.earlier_bases.iter_mut().for_each(|earlier| earlier.may_be_loaded &= !is_edit);
+        let has_same_base = self.base == previous.base;
+        self.earlier_bases.iter_mut().for_each(|earlier| earlier.may_be_loaded &= has_same_base);
         self
     }
 
-    /// Returns the argument of `record_written_value`.
-    pub fn get_written_value(&self) -> Option<FileValue> {
-        let first = self.earlier_bases.first().filter(|first| !first.may_be_loaded)?;
-        first.base.value.filter(|_| Some(first.base.id) == self.get_base_id())
-    }
-
-    /// Returns the state of a working file to which a command gives the unsaved `value`. That may reverse
-    /// a change on purpose, so the check for stale edits starts from it instead of the parent.
-    pub fn record_written_value(self, value: FileValue) -> Self {
-        let Some(base) = self.base else { return self.clone().succeed_state(&self, true) };
-        let (mut state, base) = (self.forget_written_value(), Base { value: Some(value), ..base });
-        state.earlier_bases.insert(0, EarlierBase { base, may_be_loaded: false });
-        state
-    }
-
-    /// Returns the state of the old path of a file that a command moves and gives `value`. The check for
-    /// stale edits reads that state.
-    pub fn record_moved_value(self, value: Option<FileValue>) -> Self {
-        match (self.get_base_value(), value) {
-            (Some(base), Some(value)) if value != base => self.record_written_value(value),
-            _ => self.forget_written_value(),
-        }
-    }
-
-    pub fn forget_written_value(mut self) -> Self {
-        if self.get_written_value().is_some() {
-            self.earlier_bases.remove(0);
-        }
-        self
-    }
-
-    /// Returns the earlier versions that the check for stale edits compares, the latest first.
     pub fn list_loaded_bases(&self) -> impl Iterator<Item = Base> {
         self.earlier_bases.iter().filter(|earlier| earlier.may_be_loaded).map(|e| e.base)
-    }
-}
-
-/// The versions at the old paths of a renamed file that an editor may still hold.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct RenameOrigin {
-    /// The version that the rename created at the new path.
-    pub renamed_id: VersionId,
-    /// Each with its path, the latest first.
-    pub loaded_bases: Vec<(String, Base)>,
-}
-
-impl RenameOrigin {
-    /// Returns `None` unless an editor may hold a version of `old` that differs from `renamed`.
-    /// `previous` is the origin of `old`, if that was renamed too.
-    pub fn from_state(old: &FileState, previous: Option<&Self>, renamed: Base) -> Option<Self> {
-        let earlier = previous.filter(|origin| origin.applies_to(old));
-        let bases = old.list_loaded_bases().map(|base| (old.path.clone(), base));
-        let bases = bases.chain(earlier.into_iter().flat_map(|origin| origin.loaded_bases.clone()));
-        let bases = bases.filter(|(_, base)| base.value.is_some() && base.value != renamed.value);
-        let loaded_bases = bases.take(EARLIER_BASE_COUNT_MAX).collect();
-        let origin = Self { renamed_id: renamed.id, loaded_bases };
-        (!origin.loaded_bases.is_empty()).then_some(origin)
-    }
-
-    /// Returns whether `file` has had no saved edit since the rename.
-    pub fn applies_to(&self, file: &FileState) -> bool {
-        let mut bases = file.base.into_iter().chain(file.list_loaded_bases());
-        bases.any(|base| base.id == self.renamed_id)
     }
 }
 

@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::selection::Selection;
-use crate::state::file::{FileValue, RenameOrigin};
+use crate::state::file::FileValue;
 use crate::state::locks::{HeldLocks, LockHolder};
 use crate::state::numbering::{Checkpoint, Numbering};
 use crate::state::operations::Operations;
@@ -42,9 +42,6 @@ pub const WORKSPACE_ID: Setting<String> = Setting::new("\0workspace_id");
 pub const LOCK_HOLDER: Setting<LockHolder> = Setting::new("\0lock_holder");
 /// Present until `identify_holder` has run, if the state had locks but no `ROOT`.
 pub const HAS_UNKNOWN_HOLDER: Setting<bool> = Setting::new("\0has_unknown_holder");
-/// By the key of the new path, until that is saved again.
-pub const RENAME_ORIGINS: Setting<BTreeMap<String, RenameOrigin>> =
-    Setting::new("\0rename_origins");
 /// By key, the source of each unsaved file that `cp` made. It is no rename, even if that source is gone.
 pub const COPY_SOURCES: Setting<BTreeMap<String, VersionId>> = Setting::new("\0copy_sources");
 /// Present while an unsaved rename may be a `cp` of a release through 0.3.0, which has no `COPY_SOURCES`.

@@ -3,6 +3,7 @@
 mod durability;
 pub(crate) mod inspect;
 pub(crate) mod platform;
+mod read_watch;
 pub(crate) mod replace;
 mod replaced_files;
 mod respell;
@@ -30,7 +31,8 @@ use crate::working_copy::disk::replaced_files::Usage;
 use crate::working_copy::disk::volume::Volume;
 use crate::working_copy::disk::write_log::WriteLog;
 use crate::working_copy::{
-    Entry, Hasher, Installation, Kind, LocalFile, WorkingCopy, map_in_parallel, sync_ancestors,
+    Entry, Hasher, Installation, Kind, LocalFile, ReadWatch, WorkingCopy, map_in_parallel,
+    sync_ancestors,
 };
 
 pub struct Disk {
@@ -129,6 +131,10 @@ impl Disk {
 impl WorkingCopy for Disk {
     fn get_root(&self) -> &Path {
         &self.root
+    }
+
+    fn get_read_watch(&self) -> Option<&dyn ReadWatch> {
+        Some(self)
     }
 
     fn list_directory(&self, location: &str) -> Result<Vec<Entry>> {

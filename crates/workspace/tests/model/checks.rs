@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltastore_client::{Lock, Version};
 use deltastore_model::ContentHash;
 use deltastore_model::api::TagEntry;
-use deltastore_workspace::commands::{self, SyncOptions, SyncTarget};
+use deltastore_workspace::commands::{self, StalePolicy, SyncOptions, SyncTarget};
 use deltastore_workspace::{
     Conflict, DIRECTORY_MARKER, Depot, LockReport, SaveReport, Selection, StatusReport, SyncReport,
     Workspace,
@@ -180,11 +180,16 @@ impl Model {
             .extend(paths.filter(|path| path.contains(".txt")).map(|p| get_identity(p)));
     }
 
-    /// A suspicion under the user's own lock stores nothing, and so never makes a second head.
-    pub fn check_stale_edits(&mut self, before: &StatusReport, report: &SaveReport) {
+    /// A suspicion stores nothing, and only the user's decision makes it a second head.
+    pub fn check_stale_edits(
+        &mut self,
+        before: &StatusReport,
+        report: &SaveReport,
+        policy: StalePolicy,
+    ) {
+        assert!(report.stale.is_empty() || policy == StalePolicy::Conflict);
         if before.pending_save.is_none() {
             assert!(report.suspected.is_empty() || report.changes.is_empty());
-            assert!(report.stale.iter().all(|path| !before.locked.contains(path)));
         }
         for (name, count) in [("stale", report.stale.len()), ("suspected", report.suspected.len())]
         {

@@ -89,29 +89,50 @@ impl Model {
     }
 
     pub async fn save_files(&mut self, user: &User, selection: Selection, keeps_open: bool) {
+        let on_stale = match self.detects_stale_edits && self.has_faults {
+            true => StalePolicy::Ask,
+            false => StalePolicy::Trust,
+        };
+        // The user keeps both heads of a file that is not lockable.
+        if self
+            .save_with_policy(user, &selection, keeps_open, on_stale)
+            .await
+            .is_some_and(|paths| !paths.is_empty() && paths.iter().all(|path| !is_lockable(path)))
+        {
+            self.save_with_policy(user, &selection, keeps_open, StalePolicy::Conflict).await;
+        }
+    }
+
+    /// Returns the paths of the suspected files.
+    async fn save_with_policy(
+        &mut self,
+        user: &User,
+        selection: &Selection,
+        keeps_open: bool,
+        on_stale: StalePolicy,
+    ) -> Option<Vec<String>> {
         let options = SaveOptions {
             message: self.create_unique_text(),
             keeps_open,
-            on_stale: match self.detects_stale_edits && self.has_faults {
-                true => StalePolicy::Ask,
-                false => StalePolicy::Trust,
-            },
+            on_stale,
             ..Default::default()
         };
-        let description =
-            (format!("save {selection:?} keeps_open={keeps_open}"), Effect::KeepsFiles);
+        let description = (
+            format!("save {selection:?} keeps_open={keeps_open} {on_stale:?}"),
+            Effect::KeepsFiles,
+        );
         let before = user.get_status();
         let report = self
             .run_command(user, description, async |workspace, depot| {
-                commands::save_files(workspace, depot, &selection, &options).await
+                commands::save_files(workspace, depot, selection, &options).await
             })
-            .await;
-        let Some(report) = report else { return };
-        self.check_stale_edits(&before, &report);
+            .await?;
+        self.check_stale_edits(&before, &report, on_stale);
         self.record_conflicts(&report.conflicts);
         if selection.is_all() {
             self.check_save(user, &report);
         }
+        Some(report.suspected.into_iter().map(|file| file.path).collect())
     }
 
     pub async fn sync_files(&mut self, user: &User, options: SyncOptions) {

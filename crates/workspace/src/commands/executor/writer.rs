@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use deltastore_client::{
-    Download, Error, FileStat, LocalBase, Result, TEXT_BYTES_MAX, VersionReference,
-};
+use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionReference};
 use deltastore_model::VersionId;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
 use deltastore_system::run_blocking;
@@ -211,30 +209,6 @@ fn plan_retention(
     workspace.cache.plan_retention(replaced.collect())
 }
 
-/// Keeps the written contents that the check for stale edits may need, and that their files' logs lack.
-fn copy_written_files(workspace: &Workspace, writes: &[Write], results: &[WriteResult]) {
-    for (Write { key, local, target, value, renamed_from, .. }, result) in
-        writes.iter().zip(results)
-    {
-        let (location, origin) = match (renamed_from, local) {
-            (Some(old), None) => (&target.path, &writes[*old].target),
-            (_, Some(local)) => (&local.location, target),
-            (None, None) => continue,
-        };
-        if let (Some(value), Ok(_)) = (value, result)
-            && target.source.as_ref().is_none_or(|source| {
-                workspace.prefix.find_key(&source.path).as_ref() != Some(key)
-                    && source.content.size <= TEXT_BYTES_MAX
-            })
-            && origin.get_written_value() == Some(*value)
-            && value.mode != FileMode::SymbolicLink
-        {
-            let path = workspace.files.get_path(location);
-            let _ = workspace.cache.copy_written_file(&path, value.content.hash);
-        }
-    }
-}
-
 fn remove_files(
     files: &dyn WorkingCopy,
     writes: &[Write],
@@ -324,7 +298,6 @@ pub async fn perform_writes(
     let removal = Some(obsolete_paths).filter(|paths| !paths.is_empty()).map(remove_obsolete);
     futures::join!(OptionFuture::from(removal), writer.install_files(depot, &mut results));
     finish_renames(files, writes, &mut results)?;
-    copy_written_files(workspace, writes, &results);
     if retains_files {
         workspace.cache.evict_files();
     }

@@ -78,12 +78,12 @@ pub async fn check_working_files(
             );
         }
     }
-    for edit in find_stale_edits(workspace, depot, &unsaved).await? {
+    for edit in find_stale_edits(workspace, depot, &unsaved, &Default::default()).await? {
         report.add_refusal(
             &unsaved[edit.index].file.path,
-            "Its bytes seem to descend from a version that `sync` had replaced. Run \
-             `deltastore save PATH -m TEXT` first, with --trust-parents if you did start from the \
-             synced version.",
+            "It seems to be an edit of a version that a command had replaced. Run `deltastore save PATH \
+             -m TEXT` first, with --trust-parents if you did start from the synced version, or else \
+             with --save-stale.",
         );
     }
     if options.destination.is_some() && !options.is_forced {

@@ -25,7 +25,7 @@ pub async fn rename_over(
     let mut plan = Plan::default();
     workspace.state.record_moved_keys(&mut plan.update, [new.key.clone()])?;
     if let Some(previous) = &previous {
-        let vacated = FileState::create_untracked(&target.path).succeed_state(previous, false);
+        let vacated = FileState::create_untracked(&target.path).succeed_state(previous);
         plan.writes.push(new.create_write(vacated));
     }
     execute_whole_plan(workspace, depot, plan).await?;

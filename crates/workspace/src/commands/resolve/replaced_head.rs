@@ -71,9 +71,9 @@ pub async fn restore_replaced_head(
             return Ok(());
         }
         // No editor has loaded the moved edit, so one that starts from it is a merge by hand.
-        let mut file = workspace.state.find_file(key, key)?;
-        file.earlier_bases.retain(|earlier| Some(earlier.base) != working.file.base);
-        update.put_file(key, &file);
+        let mut record = workspace.state.get_replacement(key, &working.file)?;
+        record.versions.retain(|(_, base)| Some(*base) != working.file.base);
+        update.put_replacement(key, &record);
         let conflicts = report.conflicts.iter_mut().filter(|conflict| conflict.get_key() == key);
         conflicts
             .flat_map(|conflict| &mut conflict.heads)

@@ -7,8 +7,8 @@ use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
 use crate::commands::resolve::merge::{UnsavedMerge, find_unsaved_merge};
-use crate::commands::save::StalePolicy;
-use crate::commands::save::stale::{StaleEdit, find_stale_edits, is_copy_source};
+use crate::commands::save::stale::{StaleEdit, find_stale_edits};
+use crate::commands::save::{SaveOptions, StalePolicy};
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::paths::list_directories;
 use crate::plan::WorkingFile;
@@ -71,7 +71,7 @@ pub async fn choose_parents(
     depot: &Depot<'_>,
     unsaved: &mut Vec<WorkingFile>,
     heads: &HeadsByKey,
-    policy: StalePolicy,
+    options: &SaveOptions,
     report: &mut SaveReport,
 ) -> Result<()> {
     let deleted = unsaved.iter().filter(|working| working.local.is_none());
@@ -91,61 +91,64 @@ pub async fn choose_parents(
     changed.extend(complete_merges(workspace, depot, unsaved).await?);
     // A deleted file may have had its parent only from a merge.
     unsaved.retain(WorkingFile::has_unsaved_work);
-    let compared = if policy == StalePolicy::Trust { &[] } else { &unsaved[..] };
-    let (stale, locks) =
-        (find_stale_edits(workspace, depot, compared).await?, workspace.state.get_locks()?);
+    let compared = if options.on_stale == StalePolicy::Trust { &[] } else { &unsaved[..] };
+    let stale = find_stale_edits(workspace, depot, compared, &options.loaded_versions).await?;
     for edit in &stale {
-        let WorkingFile { key, file, .. } = &unsaved[edit.origin_index];
-        if edit.old_path.is_some() && edit.origin_index != edit.index {
-            // The deletion of `key` has no parent there that would leave the synced version a head.
-            let message = format!(
-                "Its bytes seem to descend from a version that `sync` had replaced. If you did start \
-                 from the synced version, add --trust-parents. If not, move it back to {:?} and save \
-                 it there, which keeps both as heads.",
-                file.path
-            );
-            report.add_refusal(&unsaved[edit.index].file.path, &message);
-            continue;
-        }
-        // As a second head it would have no edit, so the next merge would undo a deliberate reversal.
-        let is_reversal =
-            unsaved[edit.index].get_value() == edit.base.value && file.get_base_value().is_some();
-        let needs_decision = is_reversal || edit.may_be_restored || locks.holds_exclusive(key);
-        if let Some(base) = file.base.filter(|_| needs_decision && policy == StalePolicy::Ask) {
-            let version =
-                depot.cluster.get_version(&depot.prefix.get_key_path(key)?, base.id).await?;
-            report.suspected.push(Conflict::new(
-                &file.path,
-                &depot.prefix.convert_heads(&[version]),
-                None,
-            ));
-        }
+        refuse_stale_edit(depot, unsaved, edit, options.on_stale, report).await?;
     }
-    let is_refused = report.is_refused();
-    for StaleEdit { index, origin_index, base, old_path, .. } in
-        stale.into_iter().filter(|_| !is_refused)
-    {
-        let origin = &mut unsaved[origin_index].file;
-        if origin.get_written_value().is_some() {
-            // The editor has overwritten what a command wrote.
-            origin.source.take_if(|_| origin_index == index);
-            *origin = origin.clone().forget_written_value();
+    if !report.is_refused() {
+        for edit in stale {
+            report.stale.push(unsaved[edit.index].file.path.clone());
+            changed.extend(adopt_loaded_version(workspace, unsaved, edit)?);
         }
-        (origin.base, origin.stat, origin.equal_heads) = (Some(base), None, Vec::new());
-        let file = &mut unsaved[index].file;
-        if let Some(old_path) = old_path {
-            // A version of another path can only be a source, not a parent.
-            (file.base, file.source) =
-                (None, workspace.prefix.create_reference(&old_path, Some(base))?);
-        } else if let Some(source) = file.source.take() {
-            let path = workspace.prefix.get_relative_path(&source.path);
-            file.source = workspace.prefix.create_reference(path, Some(base))?;
-        }
-        report.stale.push(file.path.clone());
-        let files = [origin_index, index].map(|index| &unsaved[index]);
-        changed.extend(files.map(|working| (working.key.clone(), working.file.clone())));
     }
     commit_files(workspace, changed)
+}
+
+/// Adds `edit` to the refusals of `report`, unless `policy` makes it a second head and that is possible.
+async fn refuse_stale_edit(
+    depot: &Depot<'_>,
+    unsaved: &[WorkingFile],
+    edit: &StaleEdit,
+    policy: StalePolicy,
+    report: &mut SaveReport,
+) -> Result<()> {
+    let (path, origin) = (&unsaved[edit.index].file.path, &unsaved[edit.origin_index]);
+    if edit.origin_index != edit.index && fold_path(&edit.loaded.0) != origin.key {
+        // The deletion of `origin` has no parent there that would leave the synced version a head.
+        let message = format!(
+            "It seems to be an edit of a version that a command had replaced. If you did start from \
+             the synced version, add --trust-parents. If not, move it back to {:?} and save it there \
+             with --save-stale, which keeps both as heads.",
+            origin.file.path
+        );
+        report.add_refusal(path, &message);
+    } else if policy == StalePolicy::Ask {
+        let mut versions = Vec::new();
+        if let Some(base) = origin.file.base {
+            let path = depot.prefix.get_key_path(&origin.key)?;
+            versions.push(depot.cluster.get_version(&path, base.id).await?);
+        }
+        report.suspected.push(Conflict::new(path, &depot.prefix.convert_heads(&versions), None));
+    }
+    Ok(())
+}
+
+/// Makes `edit` derive from the version that its editor loaded. Returns the changed states.
+fn adopt_loaded_version(
+    workspace: &Workspace,
+    unsaved: &mut [WorkingFile],
+    StaleEdit { index, origin_index, loaded: (path, base) }: StaleEdit,
+) -> Result<[(String, FileState); 2]> {
+    let WorkingFile { key, file: origin, .. } = &mut unsaved[origin_index];
+    // A version of another path can only be a source, not a parent.
+    let parent = Some(base).filter(|_| fold_path(&path) == *key);
+    let is_respelled = origin.source.as_ref().is_some_and(|s| Some(s.id) == origin.get_base_id());
+    (origin.base, origin.stat, origin.equal_heads) = (parent, None, Vec::new());
+    let source = workspace.prefix.create_reference(&path, Some(base))?;
+    unsaved[index].file.source =
+        source.filter(|_| parent.is_none() || origin_index != index || is_respelled);
+    Ok([origin_index, index].map(|index| (unsaved[index].key.clone(), unsaved[index].file.clone())))
 }
 
 /// Makes parents of the heads that were merged into `unsaved`. For a moved file, they are parents of the
@@ -164,7 +167,7 @@ async fn complete_merges(
     }
     for old_index in 0..unsaved.len() {
         let (old, base_id) = (&unsaved[old_index], unsaved[old_index].file.get_base_id());
-        let index = match base_id.and_then(|id| copies.get(&id)).filter(|_| !is_copy_source(old)) {
+        let index = match base_id.and_then(|id| copies.get(&id)).filter(|_| !old.is_copy_source()) {
             Some(indexes) if indexes.len() > 1 => continue,
             Some(indexes) => indexes[0],
             None => old_index,

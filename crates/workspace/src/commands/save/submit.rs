@@ -3,7 +3,7 @@
 //! A change and its idempotency key are durable in the workspace before it is sent. Sending it
 //! again therefore gives the same versions, whatever happened to the first attempt.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use deltastore_client::{
     CommitOptions, Error, Result, SaveEntry, SaveSource, SavedVersion, Upload, Version,
@@ -16,13 +16,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::held_locks::{create_lock_refusal, renew_ending_locks};
 use crate::commands::save::predecessors::{select_predecessors, split_predecessors};
+use crate::commands::save::stale::record_saved_entries;
 use crate::plan::lost_versions::{list_origin_ids, mark_lost_edit};
-use crate::plan::save::{create_copy_source, is_editor_write, list_saved_renames};
+use crate::plan::save::{create_copy_source, list_saved_renames};
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
 use crate::report::{ChangeKind, Conflict, FileChange, SaveReport};
 use crate::selection::Selection;
-use crate::state::file::{Base, FileState, RenameOrigin, is_conflict};
+use crate::state::file::{FileState, is_conflict};
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::state::sentinels::Sentinel;
 use crate::state::{Update, setting};
@@ -387,11 +388,10 @@ async fn record_versions(
         report.changes.push(saved.version.change);
         report.change_number = saved.number;
     }
-    record_rename_origins(workspace, &mut update, &save, &versions)?;
+    record_saved_entries(workspace, &mut update, &save.entries)?;
     workspace.state.change_setting(&mut update, setting::LOST_EDIT_PARENTS, |ids| {
         save.entries.iter().filter_map(|entry| entry.base_id).for_each(|id| _ = ids.remove(&id))
     })?;
-    let merge_sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
     for (entry, SavedVersion { version, other_heads, .. }) in save.entries.into_iter().zip(versions)
     {
         let key = fold_path(&entry.path);
@@ -401,12 +401,7 @@ async fn record_versions(
         let heads =
             workspace.prefix.convert_heads(&fetched.and_then(Result::ok).unwrap_or_default());
         let own_head = &workspace.prefix.convert_heads(std::slice::from_ref(&version))[0];
-        // No editor has loaded a merge that `resolve` wrote and saved.
-        let is_written_merge =
-            merge_sources.get(&key).is_some_and(|source| Some(source.merged_hash) == version.hash);
-        let is_edit = !is_written_merge && is_editor_write(&workspace.prefix, &previous, &entry);
-        let mut file =
-            FileState::create_at_head(own_head, &heads).succeed_state(&previous, is_edit);
+        let mut file = FileState::create_at_head(own_head, &heads).succeed_state(&previous);
         if is_conflict(&heads) || is_unreadable {
             report.conflicts.push(Conflict::new(&entry.path, &heads, Some(version.id)));
         }
@@ -428,37 +423,6 @@ async fn record_versions(
     update.remove_setting(setting::PENDING_SAVE);
     update.remove_setting(setting::PENDING_GRANTS);
     workspace.state.commit_update(update)
-}
-
-/// Keeps the check for stale edits for the files that `save` has renamed without an edit.
-fn record_rename_origins(
-    workspace: &Workspace,
-    update: &mut Update,
-    save: &PendingSave,
-    versions: &[SavedVersion],
-) -> Result<()> {
-    let renames = list_saved_renames(&workspace.prefix, &save.entries);
-    let old_keys: HashMap<_, _> = renames.into_iter().map(|(old, new)| (new, old)).collect();
-    let (origins, mut added) =
-        (workspace.state.get_or_default(setting::RENAME_ORIGINS)?, Vec::new());
-    for (entry, SavedVersion { version, .. }) in save.entries.iter().zip(versions) {
-        let key = fold_path(&entry.path);
-        let Some(old_key) = old_keys.get(&key) else { continue };
-        let (mut old, renamed) =
-            (workspace.state.find_file(old_key, old_key)?, Base::from_version(version));
-        if old.get_written_value().is_some_and(|value| Some(value) == entry.value) {
-            // A command wrote `entry.value`, so an editor may also hold the parent.
-            old = FileState { base: Some(renamed), ..old.clone() }.succeed_state(&old, false);
-        }
-        if old.get_base_value() == entry.value {
-            let origin = RenameOrigin::from_state(&old, origins.get(old_key), renamed);
-            added.extend(origin.map(|origin| (key, origin)));
-        }
-    }
-    workspace.state.change_setting(update, setting::RENAME_ORIGINS, |origins| {
-        save.entries.iter().for_each(|entry| _ = origins.remove(&fold_path(&entry.path)));
-        origins.extend(added);
-    })
 }
 
 fn report_unknown_outcome(cause: &Error) -> Error {

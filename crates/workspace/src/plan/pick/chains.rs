@@ -95,8 +95,7 @@ fn join_replacements(prefix: &Prefix, mut writes: Vec<Write>) -> Result<Vec<Writ
         if let Some(removal) = removal {
             let (file, local) = (writes[removal].file.clone(), writes[removal].local.clone());
             let FileState { source, source_mode, .. } = writes[index].target.clone();
-            let earlier_bases = writes[removal].target.earlier_bases.clone();
-            writes[index].target = FileState { source, source_mode, earlier_bases, ..file.clone() };
+            writes[index].target = FileState { source, source_mode, ..file.clone() };
             (writes[index].file, writes[index].local) = (file, local);
         }
         let Some(old) = old else { continue };

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use crate::names::is_marker;
 use crate::paths::split_path;
 use crate::state::file::{FileMode, FileState, FileValue};
-use crate::working_copy::disk::{Disk, is_write_denied, platform};
+use crate::working_copy::disk::{Disk, is_write_denied, platform, read_watch};
 use crate::working_copy::{Hasher, LocalFile, WorkingCopy};
 
 /// After this time the kernel has written back and write-protected every mapped page, so that the
@@ -138,6 +138,7 @@ impl Disk {
     ) -> Result<LocalFile> {
         let describe_error = |error| Error::from_io(path, error);
         let input = File::open(path).map_err(describe_error)?;
+        read_watch::hide_reads(&input);
         let (stat, is_stat_reliable) =
             self.read_settled_stat(path, &input).map_err(describe_error)?;
         // Where a write may leave `stat` as it is, only the upload's second pass can detect it.

@@ -38,6 +38,11 @@ pub fn has_mapping(_path: &std::path::Path, _file: &std::fs::File) -> Option<boo
 pub fn mark_unread(_file: &std::fs::File) {}
 
 #[cfg(not(target_os = "linux"))]
+pub fn keep_access_time(_file: &std::fs::File) -> bool {
+    false
+}
+
+#[cfg(not(target_os = "linux"))]
 pub fn start_writeback(_file: &std::fs::File) {}
 
 #[cfg(not(target_os = "linux"))]

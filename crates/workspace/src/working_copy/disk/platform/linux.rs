@@ -202,12 +202,17 @@ pub fn get_boot_id() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
 }
 
+/// Makes reads through `file` leave its access time unchanged. Returns whether that is permitted.
+pub fn keep_access_time(file: &File) -> bool {
+    rustix::fs::fcntl_setfl(file, OFlags::NOATIME).is_ok()
+}
+
 /// Sets `FileStat::is_unread` if `file` is on tmpfs, where a write through a mapping changes no
 /// timestamp, but creating the mapping changes the access time. Reads through `file` keep the mark.
 pub fn mark_unread(file: &File) {
     // Only the owner may do this. Other users' files are still hashed before they are replaced.
     if is_in_memory(file)
-        && rustix::fs::fcntl_setfl(file, OFlags::NOATIME).is_ok()
+        && keep_access_time(file)
         && FileStat::from_file(file).is_ok_and(|stat| !stat.is_unread)
     {
         let _ = file.set_times(FileTimes::new().set_accessed(get_unread_time()));

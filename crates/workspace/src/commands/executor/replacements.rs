@@ -1,0 +1,104 @@
+//! Recording what the writes of a plan replace, for the check for stale edits.
+
+use deltastore_client::Result;
+use deltastore_model::Content;
+
+use crate::commands::executor::writer::WriteResult;
+use crate::plan::{Write, WriteSource};
+use crate::state::Update;
+use crate::state::file::{FileMode, FileValue};
+use crate::state::replacements::Replacement;
+use crate::working_copy::get_local_value;
+use crate::workspace::Workspace;
+
+/// A write that changes the record of its file.
+pub struct ReplacingWrite {
+    index: usize,
+    previous: Replacement,
+    /// Whether an editor may hold a content that the write or an earlier one replaced.
+    needs_watch: bool,
+}
+
+fn get_content(value: Option<FileValue>) -> Option<Content> {
+    value.map(|value| value.content)
+}
+
+/// Adds the records that hold after `writes` to `update`. It must precede their reads of working files.
+pub fn record_replacements(
+    workspace: &Workspace,
+    writes: &[Write],
+    update: &mut Update,
+) -> Result<Vec<ReplacingWrite>> {
+    let (state, mut replacing) = (&workspace.state, Vec::new());
+    for (index, write) in writes.iter().enumerate() {
+        let content = get_content(write.value);
+        // After an unsaved removal, the user knows that the file is gone.
+        if content.is_none() && write.target.base == write.file.base {
+            continue;
+        }
+        let previous = state.get_replacement(&write.key, &write.file)?;
+        // An editor holds the file that was at this path, or else the one that moves here.
+        let moved = write.renamed_from.filter(|_| write.local.is_none()).map(|old| &writes[old]);
+        let old = moved.unwrap_or(write);
+        let mut record = state.get_replacement(&old.key, &old.file)?;
+        // `resolve --into` removes the file at the new path by a plan of its own.
+        let is_vacated = previous.written_content.is_none() && !previous.versions.is_empty();
+        if moved.is_some() && is_vacated {
+            previous.versions.iter().rev().for_each(|(path, base)| record.add_version(path, *base));
+            (record.written_content, record.written_version) = (content, None);
+        }
+        if moved.is_none_or(|old| content != get_content(get_local_value(&old.local))) {
+            if let Some(base) = old.file.base.filter(|_| old.local.is_some()) {
+                record.add_version(&old.file.path, base);
+            }
+            record.written_content = content;
+            record.written_version = write.find_version(&workspace.prefix)?;
+            record.saved_edit_count = 0;
+        }
+        if record.versions.is_empty() && previous.versions.is_empty() {
+            continue;
+        }
+        if let (WriteSource::Text(text), Some(content)) = (&write.source, content) {
+            let _ = workspace.cache.keep_written_text(&text.bytes, content.hash);
+        }
+        update.put_replacement(&write.key, &record);
+        let changes_content = content != get_content(old.file.get_base_value());
+        let needs_watch = workspace.files.get_read_watch().is_some_and(|watch| {
+            watch.find_unread_inode(&old.key).is_some()
+                || (changes_content
+                    && old.local.as_ref().is_some_and(|local| watch.was_read(local)))
+        });
+        replacing.push(ReplacingWrite { index, previous, needs_watch });
+    }
+    Ok(replacing)
+}
+
+/// Restores the records of the writes that failed, and watches the files that the others wrote. That
+/// changes their metadata in `results`.
+pub fn finish_replacements(
+    workspace: &Workspace,
+    (writes, results): (&[Write], &mut [WriteResult]),
+    replacing: Vec<ReplacingWrite>,
+    update: &mut Update,
+) {
+    for ReplacingWrite { index, previous, .. } in &replacing {
+        if results[*index].is_err() {
+            update.put_replacement(&writes[*index].key, previous);
+        }
+    }
+    let Some(watch) = workspace.files.get_read_watch() else { return };
+    for ReplacingWrite { index, needs_watch, .. } in replacing {
+        let (write, Ok(stat)) = (&writes[index], &mut results[index]) else { continue };
+        watch.end_watch(&write.key, None);
+        if let Some(old) = write.renamed_from {
+            let is_moved = matches!(write.source, WriteSource::Move);
+            watch.end_watch(&writes[old].key, is_moved.then_some(&write.key));
+        }
+        if let (Some(local), Some(value), Some(installed)) = (&write.local, write.value, *stat)
+            && needs_watch
+            && value.mode != FileMode::SymbolicLink
+        {
+            *stat = watch.start_watch(&write.key, &local.location, installed);
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! The versions of a working file that commands replaced, and that an editor may still hold.
+
+use deltastore_client::{Result, VersionReference};
+use deltastore_model::Content;
+use serde::{Deserialize, Serialize};
+
+use crate::state::file::{Base, FileState};
+use crate::state::{State, Update, encode_value};
+
+/// A save may download each of them, as a delta.
+const VERSION_COUNT_MAX: usize = 4;
+/// A saved edit may be another program's, so the record of a small file lasts for this many.
+const SAVED_EDIT_COUNT_MAX: u8 = 4;
+const SMALL_FILE_BYTES_MAX: u64 = 1 << 20;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Replacement {
+    /// Each with the spelling of its path, the latest first. The last is always the oldest.
+    pub versions: Vec<(String, Base)>,
+    /// What the last command wrote. `None` if it removed the file, or if no command is recorded.
+    pub written_content: Option<Content>,
+    /// The version with `written_content`. Without one, the cache has that content.
+    pub written_version: Option<VersionReference>,
+    pub saved_edit_count: u8,
+}
+
+impl Replacement {
+    pub fn add_version(&mut self, path: &str, base: Base) {
+        let Some(value) = base.value else { return };
+        self.versions.retain(|(_, other)| other.value.is_some_and(|v| v.content != value.content));
+        self.versions.insert(0, (path.into(), base));
+        if self.versions.len() > VERSION_COUNT_MAX {
+            self.versions.remove(VERSION_COUNT_MAX - 1);
+        }
+    }
+
+    /// Returns the record after the save of an edit with `content`.
+    pub fn count_saved_edit(self, content: Content) -> Self {
+        let saved_edit_count = self.saved_edit_count + 1;
+        match saved_edit_count < SAVED_EDIT_COUNT_MAX && content.size <= SMALL_FILE_BYTES_MAX {
+            true => Self { saved_edit_count, ..self },
+            false => Self::default(),
+        }
+    }
+}
+
+fn get_record_key(key: &str) -> String {
+    format!("\0replaced/{key}")
+}
+
+impl State {
+    /// Returns the record of the file `key`, which has the state `file`.
+    pub fn get_replacement(&self, key: &str, file: &FileState) -> Result<Replacement> {
+        if let Some(bytes) = self.table.find_value(&get_record_key(key)) {
+            return self.decode_value(bytes);
+        }
+        let versions = file.list_loaded_bases().map(|base| (file.path.clone(), base)).collect();
+        Ok(Replacement { versions, ..Replacement::default() })
+    }
+}
+
+impl Update {
+    pub fn put_replacement(&mut self, key: &str, record: &Replacement) {
+        let bytes = if record.versions.is_empty() { Vec::new() } else { encode_value(record) };
+        self.0.put_value(&get_record_key(key), &bytes);
+    }
+}
