@@ -4,7 +4,7 @@
 
 Bob has a level loaded, `sync` brings Ann's version, and Bob's editor writes its buffer. His save named Ann's version as its
 parent, so her edit left the head without a conflict. Most editors close a file after loading it, so the operating system
-cannot tell. Only the bytes can.
+cannot tell directly. The first sections are on the comparison of bytes; the last is on the evidence that now precedes it.
 
 ## Where the evidence comes from
 
@@ -92,3 +92,55 @@ partial reverts: with one variant, 34 of 45 "false" alarms restored over 500 byt
 replace a file whole: 207 of 228 misses restored no more than they kept. Exact reverts are left out; each would raise an alarm.
 
 The rule assumes nothing about intent. `restore`, `undo` and `cherry-pick` bypass it, because they bring back old bytes on purpose.
+
+## Evidence before bytes, and no guessed parent
+
+Through 0.3.1 a suspected edit got the suspected version as its parent. A wrong guess lost lines in the next merge: after five syncs, and after a deliberate reversal.
+The bytes also missed every small Blender edit. Now `save` only refuses, and the user chooses the parent with `--save-stale` or `--trust-parents`.
+
+```sh
+python3 experiments/stale-buffers/measure.py NEW_BINARY OLD_BINARY DIRECTORY
+```
+
+It drives live editors on ext4 with `relatime`, through each pair of their edits: Blender 3.4 (move, sculpt, add), the editor of Godot 3.2 (move, add) and Emacs (change, append).
+Each row is one run. *Access* is: the replaced file was read or written here, and the new one was not read.
+
+| misses of stale edits | 0.3.1 | access | bytes | **both** | both, after another program read the new file |
+|---|---|---|---|---|---|
+| Blender, plain and compressed, of 18 | 6 (8 with that read) | 0 | 8 | **0** | 8 |
+| Godot, of 4 | 1 | 0 | 1 | **0** | 1 |
+| Emacs, of 4 | 1 | 4 | 1 | **1** | 1 |
+
+| refusals of ordinary edits | 0.3.1 | acknowledgement | access | bytes | **both** |
+|---|---|---|---|---|---|
+| those editors after a reload, of 26 | 0 | 26 | 0 | 0 | **0** |
+| FBX export in place, of 9 | 0 | 9 | 9 | 0 | **0** |
+| script that writes in place, of 4 | 0 | 4 | 4 | 0 | **0** |
+| script that renames a new file, of 4 | 0 | 4 | 4 | 0 | **1** |
+
+The acknowledgement was not built: it misses nothing and refuses everything by definition. `--loaded` is exact, and needs an add-on. Which Blender cases the bytes miss varies between runs with its addresses.
+
+- **Access alone refuses exporters**, whose old output an engine has read. They write in place, and Blender and Godot rename a new file, so the evidence counts only after a rename, and only if the file resembles the old version
+  and lacks something of the new one. The one false refusal replaced the very line that the colleague had changed. A script that renames a noisy format such as `.blend` into place is refused too.
+- **A rename destroys the evidence**, so a hard link keeps the synced inode. Only the successor of a file that was read gets one, which also proves that the volume records reads: `noatime` gives no link and no false refusal.
+  A watched file gets the access time 2000-01-01, so that the first read shows under `relatime`, and the client hashes it with `O_NOATIME`. Hashing a file that an editor wrote counts as its read, because that editor holds it.
+- **A read proves nothing.** Emacs reads the new file only to see whether it changed, and so does `grep`. So a read never acquits, and a deliberate reversal still needs `--trust-parents`. Emacs itself asks before it overwrites.
+- **No evidence** exists on tmpfs, whose access times mark mappings. The code also runs on Windows and macOS, unmeasured; there the client's own reads and a scanner's can hide a stale edit.
+
+### The smaller test that failed
+
+I expected access times to replace the shingles, and wrote a test of chunk sets of half the size (`experiments/stale-buffers/chunk_test.rs`, a replacement for `descent.rs`). It is the only evidence once anything has read the new file, and there it loses edits:
+
+| | chunk sets | shingles |
+|---|---|---|
+| live Blender, misses of 9 | 6, and 9 before it counted long runs | 4 |
+| real-size `.blend`, FBX and glTF, misses of 24 | 19 | 3 |
+| the same, false alarms of 12 | 2 | 0 |
+| corpus: misses of 2,506, false alarms of 1,253 | 767, 100 | 626, 128 |
+
+So the shingles stay. The rule for lines now also fires if at least half of the change is reversed, which finds a buffer that repeats one of two edits; the corpus had 642 misses and 122 false alarms before.
+
+### State
+
+Each command used to maintain the candidates in the file's state, with a pseudo-version for what it wrote and a table for renames; most bugs were a command that forgot. Now the executor writes one `Replacement` record for each file that it replaces:
+the three latest versions and the oldest, and what it wrote. A file is stale only if it lacks the change to both that and its parent. The record of a file of up to 1 MiB lasts for four saved edits, because one may be another program's.
