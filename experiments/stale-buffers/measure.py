@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -24,8 +25,8 @@ class Editor:
     """A live process that runs one command for each line of its standard input."""
 
     name: str
-    edits: list[str]
-    arguments: list[str]
+    edits: Sequence[str]
+    arguments: Sequence[str]
     signal_command: str
 
     def __init__(self, directory: Path) -> None:
@@ -35,7 +36,7 @@ class Editor:
             cwd=directory,
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
-            stderr=open(directory.with_suffix(".log"), "w"),
+            stderr=subprocess.DEVNULL,
             text=True,
             start_new_session=True,
         )
@@ -64,9 +65,9 @@ class Editor:
 
 
 class Vim(Editor):
-    name, edits = "a.txt", ["change", "append"]
+    name, edits = "a.txt", ("change", "append")
     # Vim reads the answer to a question from its terminal.
-    arguments = ["script", "-qc", "vim -u NONE -N -n -c 'set nomore shortmess+=T'", "/dev/null"]
+    arguments = ("script", "-qc", "vim -u NONE -N -n -c 'set nomore shortmess+=T'", "/dev/null")
     signal_command = ":call writefile([], '{}')"
 
     def load_file(self) -> None:
@@ -76,17 +77,18 @@ class Vim(Editor):
         function = f"setline({10 + 50 * user_index}," if edit == "change" else "append('$',"
         self.run_commands(f":call {function} 'user {user_index}')")
         # The question whether to overwrite a changed file discards the keys that were typed before it.
-        print(":write!", file=self.process.stdin, flush=True)
-        time.sleep(2)
-        self.run_commands("y\x1b")
+        for keys in (":write!\n", "y", "\x1b"):
+            print(keys, end="", file=self.process.stdin, flush=True)
+            time.sleep(1)
+        self.run_commands()
 
 
 class Emacs(Editor):
-    name, edits = "a.txt", ["change", "append"]
+    name, edits = "a.txt", ("change", "append")
     loop = """(progn (load "userlock") (fset 'yes-or-no-p 'always)
         (fset 'ask-user-about-supersession-threat 'ignore)
         (while t (eval (read (read-string "")))))"""
-    arguments = ["emacs", "-Q", "--batch", "--eval", loop]
+    arguments = ("emacs", "-Q", "--batch", "--eval", loop)
     signal_command = '(write-region "" nil "{}")'
 
     def load_file(self) -> None:
@@ -100,9 +102,9 @@ class Emacs(Editor):
 
 
 class Blender(Editor):
-    name, edits, is_compressed = "a.blend", ["move", "sculpt", "add"], False
+    name, edits, is_compressed = "a.blend", ("move", "sculpt", "add"), False
     loop = "import bpy, sys\nfor line in sys.stdin: exec(line)"
-    arguments = ["blender", "--factory-startup", "-b", "-t", "1", "--python-expr", loop]
+    arguments = ("blender", "--factory-startup", "-b", "-t", "1", "--python-expr", loop)
     signal_command = "open('{}', 'w').close()"
 
     def write_file(self) -> None:
@@ -143,8 +145,8 @@ class Exporter(Blender):
 class Script(Editor):
     """Generates the file in place from a list of all edits, without reading it."""
 
-    name, edits = "a.txt", ["change", "append"]
-    arguments, signal_command, uses_rename = ["sh"], ": > {}", False
+    name, edits = "a.txt", ("change", "append")
+    arguments, signal_command, uses_rename = ("sh",), ": > {}", False
 
     def load_file(self) -> None:
         pass
@@ -192,8 +194,8 @@ func _process(_delta):
 
 
 class Godot(Editor):
-    name, edits = "a.tscn", ["move", "add"]
-    arguments = [
+    name, edits = "a.tscn", ("move", "add")
+    arguments = (
         "xvfb-run",
         "-a",
         "godot3",
@@ -202,7 +204,7 @@ class Godot(Editor):
         "GLES2",
         "--audio-driver",
         "Dummy",
-    ]
+    )
 
     def __init__(self, directory: Path) -> None:
         self.command_path, plugin = directory.with_suffix(".command"), directory / "addons/driver"
@@ -239,7 +241,9 @@ class Godot(Editor):
 
 def run_cli(binary: str, directory: Path, *arguments: str) -> int:
     command = [binary, *arguments]
-    result = subprocess.run(command, cwd=directory, stdin=subprocess.DEVNULL, capture_output=True)
+    result = subprocess.run(
+        command, cwd=directory, stdin=subprocess.DEVNULL, capture_output=True, check=False
+    )
     assert result.returncode in (0, 3), result
     return result.returncode
 
@@ -292,7 +296,10 @@ def measure_case(editor_type: type[Editor], binary: str) -> Counter[str]:
             else:
                 verdicts = {"old": verdicts["chosen"]}
                 subprocess.run(
-                    [binary, "resolve", path.name, "--force"], cwd=bob, capture_output=True
+                    [binary, "resolve", path.name, "--force"],
+                    cwd=bob,
+                    capture_output=True,
+                    check=False,
                 )
             run_cli(binary, ann, "sync")
             counts[f"{mode} cases"] += binary == NEW_BINARY
