@@ -102,18 +102,18 @@ The bytes also missed every small Blender edit. Now `save` only refuses, and the
 python3 experiments/stale-buffers/measure.py NEW_BINARY OLD_BINARY DIRECTORY
 ```
 
-It drives live editors on ext4 with `relatime`, through each pair of their edits: Blender 3.4 (move, sculpt, add), the editor of Godot 3.2 (move, add) and Emacs (change, append).
+It drives live editors on ext4 with `relatime`, through each pair of their edits: Blender 3.4 (move, sculpt, add), the editor of Godot 3.2 (move, add), Vim and Emacs (change, append).
 Each row is one run. *Access* is: the replaced file was read or written here, and the new one was not read.
 
 | misses of stale edits | 0.3.1 | access | bytes | **both** | both, after another program read the new file |
 |---|---|---|---|---|---|
 | Blender, plain and compressed, of 18 | 6 (8 with that read) | 0 | 8 | **0** | 8 |
 | Godot, of 4 | 1 | 0 | 1 | **0** | 1 |
-| Emacs, of 4 | 1 | 4 | 1 | **1** | 1 |
+| Vim and Emacs, of 8 | 2 | 8 | 2 | **2** | 2 |
 
 | refusals of ordinary edits | 0.3.1 | acknowledgement | access | bytes | **both** |
 |---|---|---|---|---|---|
-| those editors after a reload, of 26 | 0 | 26 | 0 | 0 | **0** |
+| those editors after a reload, of 30 | 0 | 30 | 0 | 0 | **0** |
 | FBX export in place, of 9 | 0 | 9 | 9 | 0 | **0** |
 | script that writes in place, of 4 | 0 | 4 | 4 | 0 | **0** |
 | script that renames a new file, of 4 | 0 | 4 | 4 | 0 | **1** |
@@ -124,7 +124,7 @@ The acknowledgement was not built: it misses nothing and refuses everything by d
   and lacks something of the new one. The one false refusal replaced the very line that the colleague had changed. A script that renames a noisy format such as `.blend` into place is refused too.
 - **A rename destroys the evidence**, so a hard link keeps the synced inode. Only the successor of a file that was read gets one, which also proves that the volume records reads: `noatime` gives no link and no false refusal.
   A watched file gets the access time 2000-01-01, so that the first read shows under `relatime`, and the client hashes it with `O_NOATIME`. Hashing a file that an editor wrote counts as its read, because that editor holds it.
-- **A read proves nothing.** Emacs reads the new file only to see whether it changed, and so does `grep`. So a read never acquits, and a deliberate reversal still needs `--trust-parents`. Emacs itself asks before it overwrites.
+- **A read proves nothing.** Vim and Emacs read the new file without loading it, and so does `grep`. So a read never acquits, and a deliberate reversal still needs `--trust-parents`. Both editors ask before they overwrite.
 - **No evidence** exists on tmpfs, whose access times mark mappings. The code also runs on Windows and macOS, unmeasured; there the client's own reads and a scanner's can hide a stale edit.
 
 ### The smaller test that failed
