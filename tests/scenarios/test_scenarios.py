@@ -19,6 +19,7 @@ OPEN_BUG_RUN_COUNT = 5
 FIXED_BUGS = [
     "full_site_is_relieved",
     "mapped_edit_on_overlayfs_is_lost",
+    "exhausted_inodes_are_not_reported",
     "status_hides_site_with_one_way_cut",
     "raw_upload_misses_compressed_member",
     "release_of_two_files_omits_first_save",
@@ -38,6 +39,7 @@ FIXED_BUGS = [
     "forced_mark_lost_splits_cluster",
     "forced_mark_lost_splits_cluster --heal",
     "forced_mark_lost_splits_cluster --minority",
+    "client_uses_both_halves_of_cluster",
     "old_layout_file_splits_cluster",
     "old_layout_file_splits_cluster --heal",
     "overlapping_purge_is_confirmed_without_record",

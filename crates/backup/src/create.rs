@@ -293,6 +293,7 @@ impl Backup {
         repairs: bool,
         report: ReportProgress<'_>,
     ) -> Result<CreateReport> {
+        client.add_fork_directory(&self.path.join("forks"));
         if repairs {
             self.check_stores()?;
         }

@@ -27,6 +27,15 @@ impl Context {
 
     /// Returns a client for the settings in the environment or of `deltastore login`.
     pub fn create_client(&self) -> anyhow::Result<Client> {
+        let client = self.create_client_without_forks()?;
+        if let Ok(directory) = login::get_config_directory() {
+            client.add_fork_directory(&directory.join("forks"));
+        }
+        Ok(client)
+    }
+
+    /// Like `create_client`, for a command that an operator runs at both halves of a split cluster.
+    pub fn create_client_without_forks(&self) -> anyhow::Result<Client> {
         let layout_directory =
             dirs::cache_dir().map(|path| path.join("deltastore").join("layouts"));
         Ok(Client::new(ClientOptions { layout_directory, ..login::load_client_options()? })?)

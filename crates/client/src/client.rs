@@ -78,6 +78,12 @@ impl Client {
         Self { cache_directory: Some(directory.into()), ..self.clone() }
     }
 
+    /// Makes this client and its clones read and keep their fork ids in `directory`. Those make a
+    /// second cluster with the same past refuse their requests, and otherwise end with the process.
+    pub fn add_fork_directory(&self, directory: &Path) {
+        self.transport.forks.add_directory(directory);
+    }
+
     /// Returns a clone whose saves use the deltas and signatures of `cache`.
     pub fn with_delta_cache(&self, cache: Arc<DeltaCache>) -> Self {
         Self { delta_cache: Some(cache), ..self.clone() }

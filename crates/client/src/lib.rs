@@ -13,6 +13,7 @@ mod download;
 mod endpoint;
 mod error;
 mod failover;
+mod forks;
 mod history;
 mod locks;
 mod options;

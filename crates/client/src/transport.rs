@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deltastore_model::ErrorCode;
-use deltastore_model::api::ErrorReply;
+use deltastore_model::api::{ErrorReply, header};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
@@ -29,6 +29,7 @@ pub(crate) use self::body::{Body, BodyWriter, RequestBody};
 use self::deadline::{ReplyDeadline, compute_timeout};
 use crate::endpoint::Endpoint;
 use crate::error::{TIMEOUT_MESSAGE, describe_causes};
+use crate::forks::Forks;
 use crate::proxy::ProxyConnector;
 use crate::{ClientOptions, Error, Result};
 
@@ -254,6 +255,7 @@ pub(crate) struct Transport {
     authorization: HeaderValue,
     shortest_round_trip_us: AtomicU64,
     has_contact: AtomicBool,
+    pub forks: Forks,
 }
 
 impl Transport {
@@ -279,6 +281,7 @@ impl Transport {
             authorization,
             shortest_round_trip_us: u64::MAX.into(),
             has_contact: false.into(),
+            forks: Forks::default(),
         })
     }
 
@@ -321,6 +324,9 @@ impl Transport {
             .method(request.method.clone())
             .uri(format!("{}{}", endpoint.url, request.target))
             .header(AUTHORIZATION, self.authorization.clone());
+        if let Some(ids) = self.forks.format_header() {
+            builder = builder.header(header::FORK, ids);
+        }
         for (name, value) in &request.headers {
             builder = builder.header(*name, value);
         }
@@ -359,6 +365,11 @@ impl Transport {
         self.record_round_trip(start_time.elapsed());
         self.has_contact.store(true, Ordering::Relaxed);
         let (head, body) = reply.into_parts();
+        if let Some(id) =
+            head.headers.get(header::FORK).and_then(|id| id.to_str().ok()?.parse().ok())
+        {
+            self.forks.record_id(id);
+        }
         let response = Response {
             status: head.status,
             retry_after: head.headers.get(RETRY_AFTER).and_then(parse_retry_after),
@@ -367,7 +378,11 @@ impl Transport {
             idle_timeout: compute_timeout(unknown_bytes),
             connections: self.connections.clone(),
         };
-        if head.status.is_success() { Ok(response) } else { Err(response.read_error().await) }
+        if head.status.is_success() {
+            Ok(response)
+        } else {
+            Err(self.forks.add_remedy(response.read_error().await))
+        }
     }
 }
 

@@ -29,6 +29,8 @@ pub enum ErrorCode {
     Locked,
     /// The content of the version was erased on purpose, and cannot be read or saved again.
     Purged,
+    /// The request names a `ForkId` of a second cluster with the same past.
+    Forked,
 }
 
 impl ErrorCode {
@@ -38,7 +40,7 @@ impl ErrorCode {
             Self::Unauthenticated => 401,
             Self::Forbidden => 403,
             Self::NotFound => 404,
-            Self::MultipleHeads => 409,
+            Self::MultipleHeads | Self::Forked => 409,
             Self::CursorExpired | Self::Purged => 410,
             Self::TooLarge => 413,
             Self::UnknownParent => 422,

@@ -6,6 +6,7 @@ mod change;
 mod depot_log;
 mod error;
 mod file_mode;
+mod fork;
 mod id;
 mod layout;
 pub mod limits;
@@ -28,6 +29,7 @@ pub use depot_log::{
 };
 pub use error::{Error, ErrorCode, Result};
 pub use file_mode::{FileMode, has_conflict};
+pub use fork::{FORK_MESSAGE, ForkId};
 pub use id::{
     ChangeId, ContentHash, HistoryId, IdempotencyKey, LockRequestId, LogDigest, ParseIdError,
     RestoreId, StorageKey, VersionId,

@@ -40,7 +40,14 @@ fn list_parameters(route: &Route, generator: &mut SchemaGenerator) -> Vec<Value>
     }
     parameters
         .extend(route.headers.iter().map(|name| describe(name, "header", false, &string_schema)));
+    if checks_fork(route) {
+        parameters.push(describe("Deltastore-Fork", "header", false, &string_schema));
+    }
     parameters
+}
+
+fn checks_fork(route: &Route) -> bool {
+    matches!(route.handler, Handler::Authenticated(access, _) if access.checks_fork())
 }
 
 fn add_response_headers(route: &Route, responses: &mut Value) {
@@ -52,6 +59,10 @@ fn add_response_headers(route: &Route, responses: &mut Value) {
     };
     add_header(&["default"], "Retry-After", "With 503: the seconds to wait.");
     add_header(&["default"], "WWW-Authenticate", "With 401: the scheme.");
+    if checks_fork(route) {
+        let description = "After a recovery from one site: an id to repeat in later requests.";
+        add_header(&[route.status.as_str()], "Deltastore-Fork", description);
+    }
     if !route.headers.contains(&"Range") {
         return;
     }

@@ -32,6 +32,13 @@ pub enum Access {
     Recovery,
 }
 
+impl Access {
+    /// Returns whether `Deltastore-Fork` applies. An operator inspects and repairs both halves of a cluster.
+    pub fn checks_fork(self) -> bool {
+        !matches!(self, Self::Monitor | Self::Recovery)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub enum Handler {
     Public(fn(&Service) -> HandlerResult),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltastore_cluster::Node;
+use deltastore_model::api::header;
 use deltastore_model::{ErrorCode, FilePath, Name, Result};
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, EXPECT};
@@ -187,12 +188,31 @@ impl Service {
             return Err(create_request_error(message).into());
         }
         let permit = self.admit_request(access, &principal).await?;
+        if access.checks_fork() {
+            self.check_fork_ids(&parts.headers)?;
+        }
         let parameter_offset = route.get_fixed_path().len();
         let service = self.clone();
         let mut call = Call { service, principal, parts, body, permit, parameter_offset };
-        let result = handler(&mut call).await;
+        let mut result = handler(&mut call).await;
         *reply_permit = Some(call.permit);
+        if let Ok(response) = &mut result
+            && let Some(id) = self.node.get_layout().get_fork_id().filter(|_| access.checks_fork())
+        {
+            let value = id.to_string().try_into().expect("a fork id is ASCII");
+            response.headers_mut().insert(header::FORK, value);
+        }
         result
+    }
+
+    fn check_fork_ids(&self, headers: &HeaderMap) -> Result<()> {
+        for value in headers.get_all(header::FORK) {
+            let (layout, text) =
+                (self.node.get_layout(), String::from_utf8_lossy(value.as_bytes()));
+            let mut ids = text.split(',').map(str::trim).filter(|id| !id.is_empty());
+            ids.try_for_each(|id| layout.check_fork_id(id.parse()?))?;
+        }
+        Ok(())
     }
 
     async fn admit_request(&self, access: Access, principal: &Principal) -> Result<Permit> {

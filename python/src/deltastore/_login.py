@@ -16,7 +16,7 @@ else:
 _FORMAT_VERSION = 1
 
 
-def _get_config_directory() -> Path:
+def get_config_directory() -> Path:
     if directory := os.environ.get("DELTASTORE_CONFIG_DIR", "").strip():
         return Path(directory)
     if sys.platform == "win32":
@@ -30,7 +30,7 @@ def _get_config_directory() -> Path:
 
 def read_login(urls: list[str]) -> Json:
     """Return the stored login, or {} if there is none or it was not stored with all of urls."""
-    path = _get_config_directory() / "login.toml"
+    path = get_config_directory() / "login.toml"
     try:
         login = tomllib.loads(path.read_text(encoding="utf-8-sig"))
         if login.get("format_version") != _FORMAT_VERSION:

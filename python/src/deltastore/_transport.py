@@ -15,6 +15,8 @@ from urllib.parse import SplitResult, quote, urlencode, urlsplit
 
 from . import errors
 from ._certificates import create_tls_context
+from ._forks import HEADER_NAME as FORK_HEADER_NAME
+from ._forks import Forks
 from ._proxy import build_tunnel_headers, find_proxy
 from .records import Json
 
@@ -81,6 +83,7 @@ class Transport:
         self._urls = [_parse_url(url) for url in urls]
         self._proxies = {url: find_proxy(url) for url in self._urls}
         self._url_index = 0
+        self._forks = Forks()
         self._headers = {"Authorization": f"Bearer {token}", "Connection": "close"}
         uses_tls = any(url.scheme == "https" for url in self._urls)
         self._tls_context = create_tls_context(ca_pem) if uses_tls else None
@@ -122,6 +125,7 @@ class Transport:
         The node gets the time to transfer body and work_bytes to another site.
         """
         url, all_headers = self._urls[self._url_index], {**self._headers, **(headers or {})}
+        all_headers.update(self._forks.build_headers())
         if isinstance(body, bytes):
             all_headers["Content-Length"] = str(len(body))
         body = None if body is None else _slice_body(body)
@@ -138,9 +142,11 @@ class Transport:
                 sock.settimeout(self._timeout_s)
             if response.status >= 300:
                 with response:
-                    raise errors.parse_error(
+                    error = errors.parse_error(
                         response.status, response.read(), response.getheader("Retry-After", "")
                     )
+                raise self._forks.add_remedy(error)
+            self._forks.record_id(response.getheader(FORK_HEADER_NAME, ""))
             return response
         except BaseException:
             connection.close()

@@ -64,6 +64,12 @@ class PurgedError(DeltastoreError):
     code = "purged"
 
 
+class ForkedError(DeltastoreError):
+    """This user has used a second cluster with the same past; the message names the remedy."""
+
+    code = "forked"
+
+
 class CursorExpiredError(DeltastoreError):
     code = "cursor_expired"
 

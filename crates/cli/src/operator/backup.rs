@@ -132,7 +132,8 @@ async fn create_backup(
     repairs: bool,
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
-    let (client, backup) = (context.create_client()?, Backup::open_or_create(directory, repairs)?);
+    let (client, backup) =
+        (context.create_client_without_forks()?, Backup::open_or_create(directory, repairs)?);
     let report = backup.copy_cluster(&client, repairs, &create_reporter()).await?;
     context.print(&report, |text| describe_backup(&report, text))?;
     Ok(report_completeness(report.uncopied_versions.is_empty(), &report.missing_sites))
@@ -183,7 +184,7 @@ async fn restore_backup(
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
     let (client, backup) =
-        (context.create_client()?, Backup::open(directory, options.allows_damage)?);
+        (context.create_client_without_forks()?, Backup::open(directory, options.allows_damage)?);
     let token = crate::login::load_client_options()?.token;
     anyhow::ensure!(
         !deltastore_server::has_revocation(
@@ -218,7 +219,7 @@ async fn restore_backup(
             false => "Every token but this one is revoked. Repeat the purges that were made since then, before you create tokens.\n",
         };
         if report.has_lost_records {
-            *text += "Damaged records and their descendants are missing, and later numbers may differ.\n";
+            *text += "Damaged records and their descendants are missing. Their numbers and the later ones of their depots now give an error.\n";
         }
         if !report.damaged_versions.is_empty() || !report.uncopied_versions.is_empty() {
             *text += "The listed versions have no content; purge them, so that repair stops seeking it.\n";
@@ -241,7 +242,7 @@ async fn fetch_later_purges(
         crate::login::has_cluster()?,
         "DELTASTORE_URL is not set; set it or run `deltastore login URL`"
     );
-    backup.fetch_later_purges(&context.create_client()?, ids, copies_records).await
+    backup.fetch_later_purges(&context.create_client_without_forks()?, ids, copies_records).await
 }
 
 fn purge_backup(

@@ -44,6 +44,7 @@ impl<'a> Connection<'a> {
         let Some(directory) = cache_directory else {
             return Self { client: client.clone(), start_progress, delta_cache: None };
         };
+        client.add_fork_directory(&directory.with_file_name("forks"));
         let cache = Arc::new(DeltaCache::new(directory));
         let client = client.with_cache_directory(directory).with_delta_cache(cache.clone());
         Self { client, start_progress, delta_cache: Some(cache) }
