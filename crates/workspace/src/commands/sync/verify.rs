@@ -37,6 +37,8 @@ struct Verdicts {
 fn commit_lost_files(workspace: &mut Workspace, mut files: Vec<(String, FileState)>) -> Result<()> {
     let (mut ids, mut update) = (Vec::new(), Update::default());
     for (key, file) in &mut files {
+        // Saving lost work again brings back older bytes on purpose, so it is no stale edit.
+        update.put_replacement(key, &Default::default());
         let lost = workspace.state.find_file(key, key)?;
         if lost.base == file.base || !lost.is_tracked() {
             continue;
