@@ -93,7 +93,15 @@ fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<Exi
             commands::sync_files(workspace, depot, &Selection::select_all(), &options).await?;
         Ok((report, options.on_conflict))
     });
+    let prefix = workspace.get_prefix().to_owned();
     drop(workspace);
+    let result = result.and_then(|(report, policy)| {
+        if report.is_empty {
+            let (client, is_pinned) = (context.create_client()?, report.pin.is_some());
+            context.block_on(store_paths::check_empty_clone(&client, &prefix, is_pinned))?;
+        }
+        Ok((report, policy))
+    });
     if result.is_err() && !was_workspace && std::fs::read_dir(&directory)?.count() == 1 {
         std::fs::remove_dir_all(&state_directory)?;
         if !existed {

@@ -114,6 +114,24 @@ pub async fn check_path(client: &Client, path: &str) -> anyhow::Result<()> {
     }
 }
 
+/// Fails unless a clone of `prefix` can rightly be empty: the directory has had a file, or the
+/// clone follows the heads of a new project.
+pub async fn check_empty_clone(
+    client: &Client,
+    prefix: &str,
+    is_pinned: bool,
+) -> anyhow::Result<()> {
+    if has_prefix(client, prefix).await? {
+        return Ok(());
+    }
+    let path = FilePath::parse(prefix.trim_end_matches('/'))?;
+    if has_file(client, &path).await? {
+        let message = format!("path={path:?} is a file; use `deltastore get`");
+        return Err(ErrorCode::InvalidPath.with_message(message).into());
+    }
+    if is_pinned { Err(create_unmatched_error(prefix)) } else { Ok(()) }
+}
+
 fn create_directory_error(text: &str) -> anyhow::Error {
     let message = format!(
         "path={text:?} is a directory; `deltastore ls` lists its files, and `deltastore changes` \

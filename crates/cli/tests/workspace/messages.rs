@@ -14,6 +14,25 @@ fn log_and_heads_of_a_directory_say_so() {
 }
 
 #[test]
+fn clone_refuses_a_file_and_a_tree_of_a_directory_that_never_existed() {
+    let (_cluster, ann, _) = start_pair(&[("main/a", "1")]);
+    ann.save_file("later/a", "2", 0);
+    let parent = tempfile::tempdir().unwrap();
+    for (arguments, expected_status, expected_text) in [
+        (&["game/mian", "--change", "1"][..], 1, "matches no file"),
+        (&["game/main/a"], 1, "is a file"),
+        (&["game/later", "--change", "1"], 0, "no files"),
+        (&["game/new"], 0, "no files"),
+    ] {
+        let directory = parent.path().join(arguments[0].replace('/', "-"));
+        let command = [&["clone"], arguments, &[directory.to_str().unwrap()]].concat();
+        let text = ann.run_text(&command, expected_status);
+        assert!(text.contains(expected_text), "{text}");
+        assert_eq!(directory.exists(), expected_status == 0);
+    }
+}
+
+#[test]
 fn diff_takes_the_numbers_and_the_ids_that_log_prints() {
     let (_cluster, ann, bob) = start_pair(&[("a", "first\n")]);
     ann.save_file("b", "other", 0);
