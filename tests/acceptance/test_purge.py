@@ -381,6 +381,32 @@ async def test_purge_selects_a_version_that_arrives_with_its_preview():
             (await admin.read_file(version["path"], version["id"])).check_error(410, "purged")
 
 
+async def test_repository_purges_need_the_import_right_and_cover_every_page_of_the_search():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        leaked = await admin.save_file("game/key", SECRET)
+        source = {"copy_path": leaked["path"], "copy_version": leaked["id"]}
+        # More than one step of the search reads, and than one reply holds.
+        for start in range(0, 1100, 50):
+            paths = [f"game/copies/{index}" for index in range(start, start + 50)]
+            await asyncio.gather(*(admin.send_save("PUT", path, **source) for path in paths))
+        # As releases through 0.3.0 imported it.
+        attributes = {"attribute": "git_commit=abc"}
+        (await admin.send_save("PUT", "game/imported", **source, **attributes)).get_json(201)
+        await run_cli(admin, "purge", "game/key", "--yes")
+
+        async def fetch_sizes(commit):
+            reply = await send_json(admin, "POST", "/v1/purges/repository", commits=[commit])
+            sizes = reply.get_json()["sizes"]
+            return await fetch_sizes(commit) if sizes is None else sizes
+
+        assert await fetch_sizes("abc") == {leaked["hash"]: len(SECRET)}
+        assert await fetch_sizes("other") == {}
+        writer = await create_user(admin, write=[""])
+        reply = await send_json(writer, "POST", "/v1/purges/repository", commits=["abc"])
+        reply.check_error(403, "forbidden")
+
+
 async def test_preview_names_the_sites_that_may_have_more_versions():
     async with open_dev(sites=3) as cluster:
         admin = cluster.nodes[0].client

@@ -293,7 +293,12 @@ async fn purge_path(
                 ExitStatus::UnmergedHeads
             }
         }
-        _ => ExitStatus::OutcomeUnknown,
+        _ => {
+            if is_whole_log {
+                print_warning(&format!("to repeat this purge after a later save, use {options}"));
+            }
+            ExitStatus::OutcomeUnknown
+        }
     })
 }
 
