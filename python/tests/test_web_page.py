@@ -454,6 +454,9 @@ def test_rename_conflict_is_shown_in_each_directory_and_to_restricted_tokens(
     client.save_file(left, b"2", parents=[renamed.id])
     rename_file(client, rename_file(client, source, f"{depot}/middle/a")[0], right)
     conflict = [f"{old} to {left} and {right}"]
+    target = f"/v1/list?prefix={depot}/&conflicts=true&concurrent_deletions=true"
+    page_reply = client._send_json("GET", target, None)
+    assert (page_reply["files"], page_reply["rename_conflicts"][0]["old_path"]) == ([], old)
     variables = {"DELTASTORE_URL": url, "DELTASTORE_TOKEN": token}
     for readable_names, directory, expected in [
         ([], "", conflict),

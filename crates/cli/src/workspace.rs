@@ -91,16 +91,16 @@ fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<Exi
         let options = convert_target(workspace, workspace.get_root(), target)?;
         let report =
             commands::sync_files(workspace, depot, &Selection::select_all(), &options).await?;
-        Ok((report, options.on_conflict))
+        Ok((report, options))
     });
     let prefix = workspace.get_prefix().to_owned();
     drop(workspace);
-    let result = result.and_then(|(report, policy)| {
+    let result = result.and_then(|(report, options)| {
         if report.is_empty {
-            let (client, is_pinned) = (context.create_client()?, report.pin.is_some());
-            context.block_on(store_paths::check_empty_clone(&client, &prefix, is_pinned))?;
+            let client = context.create_client()?;
+            context.block_on(store_paths::check_empty_clone(&client, &prefix, &options.target))?;
         }
-        Ok((report, policy))
+        Ok((report, options.on_conflict))
     });
     if result.is_err() && !was_workspace && std::fs::read_dir(&directory)?.count() == 1 {
         std::fs::remove_dir_all(&state_directory)?;

@@ -375,8 +375,9 @@ mod tests {
         ] {
             let options = ClientOptions::new(vec!["https://a1.test".into()], String::new());
             let transport = Arc::new(Transport::new(&options).unwrap());
+            let endpoints = vec![Endpoint::new("https://a1.test".into())];
             let mut failover =
-                Failover::new(&transport, Vec::new(), Policy::for_commit(0), options.retry_timeout);
+                Failover::new(&transport, endpoints, Policy::for_commit(0), options.retry_timeout);
             let (attempt, handle) = abortable(tokio::time::sleep(delay).map(|()| reply));
             failover.add_running(0, handle);
             let attempts = FuturesUnordered::from_iter([attempt.map(|result| (0, result))]);

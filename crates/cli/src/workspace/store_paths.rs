@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use deltastore_client::{Client, encode_url_text, ignore_error, normalize_prefix};
 use deltastore_model::api::ListReply;
 use deltastore_model::{ErrorCode, FilePath, PathRange, PathSet, fold_path};
+use deltastore_workspace::commands::SyncTarget;
 use deltastore_workspace::{Workspace, find_root};
 
 /// Returns a path or prefix of the store with the platform's separators replaced by `/`.
@@ -119,7 +120,7 @@ pub async fn check_path(client: &Client, path: &str) -> anyhow::Result<()> {
 pub async fn check_empty_clone(
     client: &Client,
     prefix: &str,
-    is_pinned: bool,
+    target: &SyncTarget,
 ) -> anyhow::Result<()> {
     if has_prefix(client, prefix).await? {
         return Ok(());
@@ -129,7 +130,12 @@ pub async fn check_empty_clone(
         let message = format!("path={path:?} is a file; use `deltastore get`");
         return Err(ErrorCode::InvalidPath.with_message(message).into());
     }
-    if is_pinned { Err(create_unmatched_error(prefix)) } else { Ok(()) }
+    match target {
+        SyncTarget::Heads => Ok(()),
+        // The change or the tag shows that the depot exists.
+        SyncTarget::Change(_) | SyncTarget::Tag(_) if !path.as_str().contains('/') => Ok(()),
+        _ => Err(create_unmatched_error(prefix)),
+    }
 }
 
 fn create_directory_error(text: &str) -> anyhow::Error {

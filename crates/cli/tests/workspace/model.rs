@@ -233,6 +233,7 @@ impl<'a> Model<'a> {
         let heads = self.list_heads(site);
         let outcome = self.run_command(index, &[&["sync"], options, sync_options].concat())?;
         if outcome.status != 0 {
+            self.check_include_refusal(index, &heads, &outcome.report.to_string());
             return Some(outcome);
         }
         let (actor, report) = (&mut self.actors[index], &outcome.report);

@@ -106,7 +106,6 @@ fn a_file_that_an_editor_replaced_without_reading_it_is_refused() {
 }
 
 #[test]
-#[ignore = "needs blender"]
 fn a_small_edit_of_a_live_blender_is_refused_unless_it_reloads_the_scene() {
     let (_cluster, ann, _) = start_pair(&[(".deltastoreignore", "*.blend1")]);
     let program =

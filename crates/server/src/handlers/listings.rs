@@ -199,7 +199,7 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
         prefix: prefixes[cursor.prefix_index].clone(),
         cursor: cursor.inner.clone(),
         limit: reserve_page(call, query.limit.map(|limit| limit.min(limit_max)))?,
-        includes_deleted: query.deleted,
+        includes_deleted: query.deleted || finds_renames,
     };
     if request.prefix.get_depot().is_none() {
         // Each replica of the site sends a page.
@@ -229,6 +229,7 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
     let (mut collisions, mut rename_conflicts) = (Vec::new(), Vec::new());
     if finds_renames {
         rename_conflicts = find_rename_conflicts(call, &prefix, &files).await?;
+        files.retain(|file| query.deleted || file.heads.iter().any(|head| !head.deleted));
     }
     if query.conflicts {
         let readable_files = files.iter().filter(|file| call.principal.can_read(&file.path));

@@ -1,10 +1,12 @@
-//! Ignore files, which mean what they mean to git with `core.ignoreCase`.
+//! Ignore files, which mean what they mean to git with `core.ignoreCase`, with one exception.
+//! A pattern followed by its negation for directories, as in `*.bak` and `!*.bak/`, is one for
+//! files. Unlike in git, that negation does not override the files above.
 
 use std::io;
 
 pub use deltastore_model::api::PATTERN_FILE_BYTES_MAX;
 use deltastore_model::fold_path;
-use gix_ignore::glob::pattern::Case;
+use gix_ignore::glob::pattern::{Case, Mode};
 use gix_ignore::glob::{Pattern, wildmatch};
 
 use crate::paths::list_directories;
@@ -49,16 +51,23 @@ impl<'a> IgnoreRules<'a> {
         Ok(Self { patterns: parse_patterns(bytes)?, prefix_length: prefix.len(), parent })
     }
 
-    /// Returns whether this file's last pattern that matches `key` is a positive one.
+    /// Returns whether this file's last pattern that matches `key` is a positive one, or `None` if
+    /// the files above decide.
     pub fn match_path(&self, key: &str, is_directory: bool) -> Option<bool> {
-        self.find_last_match(key, is_directory).map(|pattern| !pattern.is_negative())
+        let index = self.find_last_match(key, is_directory)?;
+        let (pattern, modes) = (&self.patterns[index], Mode::NEGATIVE | Mode::MUST_BE_DIR);
+        let excepts_directories = pattern.mode.contains(modes)
+            && self.patterns[..index].last().is_some_and(|previous| {
+                previous.text == pattern.text && previous.mode == pattern.mode - modes
+            });
+        (!excepts_directories).then_some(!pattern.is_negative())
     }
 
-    fn find_last_match(&self, key: &str, is_directory: bool) -> Option<&Pattern> {
+    fn find_last_match(&self, key: &str, is_directory: bool) -> Option<usize> {
         let path = &key[self.prefix_length..];
         let name_offset = path.rfind('/').map(|index| index + 1);
         let mode = wildmatch::Mode::NO_MATCH_SLASH_LITERAL;
-        self.patterns.iter().rfind(|pattern| {
+        self.patterns.iter().rposition(|pattern| {
             let is_directory = Some(is_directory);
             pattern.matches_repo_relative_path(
                 path.into(),
@@ -131,6 +140,17 @@ mod tests {
             assert!(!matches_path(text, "art/build", false));
             assert!(!matches_path(text, "keep.tmp", false));
         }
+    }
+
+    #[test]
+    fn a_pattern_for_files_leaves_directories_to_the_file_above() {
+        let parent = IgnoreRules::parse(b"secrets.bak/", "game/", None).unwrap();
+        let rules = IgnoreRules::parse(b"*.bak\n!*.bak/", "game/tool/", Some(&parent)).unwrap();
+        assert!(is_ignored(Some(&rules), "game/tool/secrets.bak", true));
+        assert!(is_ignored(Some(&rules), "game/tool/notes.bak", false));
+        assert!(!is_ignored(Some(&rules), "game/tool/notes.bak", true));
+        let rules = IgnoreRules::parse(b"!*.bak/", "game/tool/", Some(&parent)).unwrap();
+        assert!(!is_ignored(Some(&rules), "game/tool/secrets.bak", true));
     }
 
     #[test]

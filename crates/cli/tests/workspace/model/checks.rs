@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::Value;
 
 use super::tree::{FileValue, Tree, list_files, locate_key, read_tree};
-use super::{KEYS, Model, Outcome};
+use super::{KEYS, Model, Outcome, is_at_or_below};
 use crate::faults::SITES;
 use crate::user::{User, list_fields};
 
@@ -126,6 +126,18 @@ impl Model<'_> {
         }
     }
 
+    /// Checks that `output` refuses no include with a readable file in `heads`, which precede it.
+    pub fn check_include_refusal(&self, index: usize, heads: &Value, output: &str) {
+        let (actor, output) = (&self.actors[index], output.replace(['"', '\\'], ""));
+        for file in heads["files"].as_array().into_iter().flatten() {
+            let key = file["path"].as_str().unwrap()[self.depot.len() + 1..].to_lowercase();
+            for path in actor.included.iter().filter(|path| is_at_or_below(&key, path)) {
+                let is_refused = output.contains(&format!("--include={path} matches no"));
+                assert!(!(is_refused && actor.can_read(&key)), "{path} is refused despite {key}");
+            }
+        }
+    }
+
     /// Returns the tree that `clone` gives with the site, token and directories of an actor, if its
     /// status is 0.
     pub fn read_clone(&self, index: usize, options: &[&str]) -> Option<Tree> {
@@ -133,6 +145,7 @@ impl Model<'_> {
         let directory = tempfile::tempdir_in(self.faults.cluster.get_directory()).unwrap();
         let arguments = ["clone", &self.depot, directory.path().to_str().unwrap()];
         let mut included = actor.included.to_vec();
+        let heads = self.list_heads(actor.site);
         while !included.is_empty() {
             let includes = included.iter().flat_map(|path| ["--include", path]);
             let output =
@@ -141,6 +154,7 @@ impl Model<'_> {
             let stderr = String::from_utf8_lossy(&output.stderr);
             print!("clone: {}{stderr}", String::from_utf8_lossy(&output.stdout));
             // A clone refuses a directory that has no version, which a workspace may still include.
+            self.check_include_refusal(index, &heads, &stderr);
             included.retain(|path| !stderr.contains(&format!("--include={path:?} matches no")));
             if included.len() == previous_count {
                 return output.status.success().then(|| read_tree(directory.path()));
