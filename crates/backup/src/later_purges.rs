@@ -54,8 +54,9 @@ impl Remote<'_> {
             let records: Vec<ChangeRecord> =
                 self.fetch_value("/v1/backup/changes", &request).await?;
             for record in records {
-                let version = record.get_version(0);
-                if absent_ids.remove(&version.id) && parse_purge_path(&version.entry.path).is_some()
+                let (id, first) = (record.change.get_id(), &record.change.get_entries()[0]);
+                if absent_ids.remove(&id.get_version_id(0))
+                    && parse_purge_path(&first.path).is_some()
                 {
                     purges.push(record);
                 }
@@ -88,7 +89,8 @@ impl Backup {
         for record in remote.fetch_purge_records(change_ids).await? {
             let earlier_count = versions.len();
             for index in 0..record.change.get_entries().len() {
-                let version = record.get_version(index);
+                // A purge has no parents, and so inherits no file id.
+                let version = record.get_version(index, &Default::default());
                 if let Some(id) = parse_purge_path(&version.entry.path)
                     && self.may_hold_bytes(id)?
                 {

@@ -83,11 +83,13 @@ impl Backup {
                 format!("cannot read the purge in file={path:?}; remove it to restore without it")
             })?;
             for record in records {
-                if self.catalog.get_version(record.get_version(0).id)?.is_none() {
+                if self.catalog.get_version(record.change.get_id().get_version_id(0))?.is_none() {
                     let applied = self.catalog.apply_change(&record)?;
                     ensure!(!matches!(applied, Applied::MissingParents(_)), "a purge has parents");
                     let indexes = 0..record.change.get_entries().len();
-                    versions.extend(indexes.map(|index| record.get_version(index)));
+                    versions.extend(
+                        indexes.map(|index| record.get_version(index, &Default::default())),
+                    );
                 }
             }
         }

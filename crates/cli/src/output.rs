@@ -72,11 +72,12 @@ pub fn describe_version(version: &Version) -> String {
     let size = if version.deleted { "deleted".into() } else { format_bytes(version.size) };
     let size = if version.purged { format!("{size} (purged)") } else { size };
     let line = format!(
-        "{:.SHORT_ID_DIGITS$}  {}  {} at {}  {size}  {}",
+        "{:.SHORT_ID_DIGITS$}  {}  {} at {}  {size}  {}{}",
         version.id,
         version.time.strftime(TIME_FORMAT),
         version.author,
         version.site,
+        if version.forced { "(forced) " } else { "" },
         version.message.trim_end(),
     );
     escape_text(line.trim_end())

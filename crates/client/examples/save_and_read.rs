@@ -26,6 +26,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         parents: heads.iter().map(|head| head.id).collect(),
         attributes: Default::default(),
         source: SaveSource::Upload(upload),
+        origin: None,
     };
     let request = SaveRequest {
         idempotency_key: create_idempotency_key(),

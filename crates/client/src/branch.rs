@@ -218,6 +218,7 @@ impl Branch<'_> {
                 parents: Vec::new(),
                 attributes,
                 source: SaveSource::Copy(CopySource { path, id }),
+                origin: None,
             })
         };
         let mut files = self.list_source_files(revision).await?;
@@ -306,6 +307,7 @@ impl Branch<'_> {
                 parents,
                 attributes,
                 source: SaveSource::Deletion,
+                origin: None,
             }]]);
         }
         let is_edited = files.len() > entries.len()

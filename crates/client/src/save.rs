@@ -11,9 +11,9 @@ use deltastore_model::api::{
 use deltastore_model::limits::CONTENT_BYTES_MAX;
 use deltastore_model::limits::PREDECESSOR_COUNT_MAX;
 use deltastore_model::{
-    Change, ChangeHeader, ChangeId, ContentHash, CopySource, Entry, ErrorCode, FilePath,
+    Change, ChangeHeader, ChangeId, Content, ContentHash, CopySource, Entry, ErrorCode, FilePath,
     IdempotencyKey, LockRequestId, OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE,
-    OperationMark, VersionId,
+    OperationMark, Origin, VersionId,
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use hyper::Method;
@@ -77,8 +77,8 @@ pub struct CommitOptions {
     /// The change gets a higher number than these: at most `limits::CHANGE_PREDECESSOR_COUNT_MAX`
     /// changes of its depot. A retry must name the same ones.
     pub predecessors: Vec<ChangeId>,
-    /// Saves files that other users have locked, instead of failing with `Error::Locked`. A
-    /// repetition does not need it: a change that is stored already passes every lock.
+    /// Saves files that other users have locked, instead of failing with `Error::Locked`, and then
+    /// marks the change as `forced`. A repetition does not need it: a stored change passes every lock.
     pub is_forced: bool,
     /// The user's locks by folded path. Each overrides an older lock that the site still knows.
     pub grants: HashMap<String, LockRequestId>,
@@ -146,6 +146,8 @@ pub struct SaveEntry {
     pub parents: Vec<VersionId>,
     pub attributes: BTreeMap<String, String>,
     pub source: SaveSource,
+    /// Decides the `file_id`. It is part of the id, so a retry must name the same one.
+    pub origin: Option<Origin>,
 }
 
 impl SaveEntry {
@@ -270,13 +272,24 @@ fn plan_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
         message: request.message.as_str().into(),
         authored_time_us: None,
     };
-    let convert_entry = |entry: &SaveEntry| Entry {
-        path: entry.path.clone(),
-        parents: entry.parents.clone(),
-        content: None,
-        storage_key: Default::default(),
-        copied_from: None,
-        attributes: entry.attributes.clone().into(),
+    let placeholder = Some(Content { hash: ContentHash::default(), size: 0 });
+    let convert_entry = |entry: &SaveEntry| {
+        let (content, copied_from) = match &entry.source {
+            SaveSource::Deletion => (None, None),
+            SaveSource::Copy(source) => (placeholder, Some(source.clone())),
+            SaveSource::Upload(upload) => (placeholder, upload.copied_from.clone()),
+        };
+        Entry {
+            path: entry.path.clone(),
+            parents: entry.parents.clone(),
+            content,
+            storage_key: Default::default(),
+            copied_from,
+            attributes: entry.attributes.clone().into(),
+            origin: entry.origin,
+            source_file_id: None,
+            shelf_target: None,
+        }
     };
     Change::new(header, request.entries.iter().map(convert_entry).collect())?;
     let plan_upload = |(index, entry): (usize, &SaveEntry)| match &entry.source {
@@ -351,6 +364,7 @@ fn create_commit_request(
             path: entry.path.to_string(),
             parents: entry.parents.clone(),
             attributes: entry.attributes.clone(),
+            origin: entry.origin,
             grant: commit.get_grant(entry),
             release: commit.get_release(entry),
             source: match &entry.source {
@@ -480,6 +494,7 @@ impl Client {
                     .collect(),
                 copy_path: copied_from.map(|source| source.path.clone()),
                 copy_version: copied_from.map(|source| source.id),
+                origin: entry.origin,
                 format: Some(format),
                 upload: upload_id,
                 author: request.author.clone(),

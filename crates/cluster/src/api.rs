@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_model::api::BodyFormat;
 use deltastore_model::{
-    ChangeNumber, Content, ContentHash, CopySource, FileHeads, FilePath, Lock, Name, PathPrefix,
-    Result, StorageKey, Version, VersionId,
+    ChangeNumber, Content, ContentHash, CopySource, FileHeads, FilePath, Lock, Name, Origin,
+    PathPrefix, Result, StorageKey, Version, VersionId,
 };
 use deltastore_store::{ContentInfo, ContentInput};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,7 @@ pub struct EntryRequest {
     pub parents: Vec<VersionId>,
     pub attributes: BTreeMap<String, String>,
     pub source: EntrySource,
+    pub origin: Option<Origin>,
 }
 
 #[derive(Clone)]

@@ -23,7 +23,8 @@ fn convert_version(version: TreeVersion) -> Result<Entry> {
         None => None,
     };
     let content = hash.map(|hash| Content { hash, size });
-    Ok(Entry { path, parents, content, storage_key, copied_from, attributes: attributes.into() })
+    let attributes = attributes.into();
+    Ok(Entry { parents, content, storage_key, copied_from, attributes, ..Entry::new(path) })
 }
 
 /// Returns whether the change `number` has the id that an import of `commit` to `prefix` gives it, or

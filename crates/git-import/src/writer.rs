@@ -195,7 +195,7 @@ impl Writer<'_> {
                 parents.extend(history.foreign_deletions.get(node.path.get_folded()));
             }
             let source = self.create_source(history, node, checkout);
-            SaveEntry { path: node.path.clone(), parents, attributes, source }
+            SaveEntry { path: node.path.clone(), parents, attributes, source, origin: None }
         };
         let mut request = SaveRequest {
             idempotency_key: format_idempotency_key(&commit.id, change_index, &history.prefix),

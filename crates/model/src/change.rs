@@ -1,13 +1,17 @@
 //! Catalog records: changes and the versions in them.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::limits::*;
+use crate::origin::check_renames;
+use crate::shelf::check_shelf;
 use crate::{
-    Attributes, ChangeId, ContentHash, Error, ErrorCode, FilePath, IdempotencyKey, LockRequestId,
-    Name, Result, StorageKey, VersionId,
+    Attributes, BranchMerge, ChangeId, ContentHash, Error, ErrorCode, FileId, FilePath,
+    IdempotencyKey, InheritedFileIds, LockRequestId, Name, Origin, Result, ShelfTarget, StorageKey,
+    VersionId,
 };
 
 /// The attribute with the RFC 3339 time at which an imported commit of a side branch was merged.
@@ -50,6 +54,12 @@ pub struct Entry {
     pub storage_key: StorageKey,
     pub copied_from: Option<CopySource>,
     pub attributes: Attributes,
+    /// `None` for a deletion, and if the request named none.
+    pub origin: Option<Origin>,
+    /// The file id of `copied_from`, if the version takes it although that is no parent in its change.
+    /// A replica may store the version before that source.
+    pub source_file_id: Option<FileId>,
+    pub shelf_target: Option<Arc<ShelfTarget>>,
 }
 
 /// The immutable fields that the versions of a change share.
@@ -62,11 +72,27 @@ pub struct ChangeHeader {
     pub authored_time_us: Option<i64>,
 }
 
-/// When and where a change was saved. It is outside the id; replicas keep the smallest.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// When, where and how a change was saved. It is outside the id; replicas keep the smallest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub time_us: u64,
     pub site: Name,
+    /// Whether the save passed another holder's lock. Such a stamp is smaller than any other, so no
+    /// retry removes the mark.
+    pub is_forced: bool,
+}
+
+impl Ord for Stamp {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let key = (!self.is_forced, self.time_us, &self.site);
+        key.cmp(&(!other.is_forced, other.time_us, &other.site))
+    }
+}
+
+impl PartialOrd for Stamp {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// What a save asks of the depot log. It is outside the id, so a retry that asks for something else
@@ -87,6 +113,7 @@ pub struct Change {
     id: ChangeId,
     header: ChangeHeader,
     entries: Vec<Entry>,
+    merge: Option<Box<BranchMerge>>,
     directives: LogDirectives,
 }
 
@@ -94,6 +121,7 @@ pub struct Change {
 struct UncheckedChange {
     header: ChangeHeader,
     entries: Vec<Entry>,
+    merge: Option<Box<BranchMerge>>,
     directives: LogDirectives,
 }
 
@@ -101,7 +129,8 @@ impl TryFrom<UncheckedChange> for Change {
     type Error = Error;
 
     fn try_from(change: UncheckedChange) -> Result<Self> {
-        Self::new(change.header, change.entries)?.with_directives(change.directives)
+        let UncheckedChange { header, entries, merge, directives } = change;
+        Self::new_with_merge(header, entries, merge)?.with_directives(directives)
     }
 }
 
@@ -117,11 +146,33 @@ impl ChangeHeader {
         check_limit("author_bytes", self.author.len(), AUTHOR_BYTES_MAX)?;
         check_limit("message_bytes", self.message.len(), MESSAGE_BYTES_MAX)
     }
+
+    /// The author and the message enter an id through a digest, so they can be redacted.
+    pub(crate) fn compute_hashed_fields(&self) -> impl Serialize {
+        let text_digest = blake3::hash(&encode_fields(&(&self.author, &self.message)));
+        (self.idempotency_key, *text_digest.as_bytes(), self.authored_time_us)
+    }
 }
 
 impl Entry {
+    /// Returns a deletion without parents, under the storage key of `path`.
+    pub fn new(path: FilePath) -> Self {
+        Self {
+            storage_key: path.compute_storage_key(),
+            path,
+            parents: Vec::new(),
+            content: None,
+            copied_from: None,
+            attributes: Attributes::default(),
+            origin: None,
+            source_file_id: None,
+            shelf_target: None,
+        }
+    }
+
     pub fn check_limits(&self) -> Result<()> {
-        check_limit("parent_count", self.parents.len(), PARENT_COUNT_MAX)?;
+        let (path, parents) = self.get_target();
+        check_limit("parent_count", parents.len(), PARENT_COUNT_MAX)?;
         // The attributes of a tag include its prefix.
         let prefix_bytes = self.path.get_system_name().map_or(0, |_| PATH_BYTES_MAX);
         // The ids of operations count separately, so that any version has room for them.
@@ -137,20 +188,55 @@ impl Entry {
                 ATTRIBUTE_BYTES_MAX + prefix_bytes,
             )?;
         }
-        match (1..self.parents.len()).find(|&end| self.parents[..end].contains(&self.parents[end]))
-        {
+        match (1..parents.len()).find(|&end| parents[..end].contains(&parents[end])) {
             None => Ok(()),
             Some(index) => Err(ErrorCode::InvalidRequest.with_message(format!(
-                "parent={} of path={:?} is repeated; name it once",
-                self.parents[index], self.path
+                "parent={} of path={path:?} is repeated; name it once",
+                parents[index]
             ))),
         }
     }
 }
 
+/// Returns the input of a change's id. Each optional section has a tag, and is left out if it is empty.
+fn encode_hashed_fields(
+    header: &ChangeHeader,
+    entries: &[Entry],
+    merge: Option<&BranchMerge>,
+) -> Vec<u8> {
+    let mut bytes = encode_fields(&(header.compute_hashed_fields(), entries.len()));
+    for Entry { path, parents, content, storage_key, copied_from, attributes, .. } in entries {
+        let fields = (path.as_str(), parents, content, storage_key, copied_from, attributes);
+        bytes = append_fields(bytes, &fields);
+    }
+    if entries.iter().any(|entry| entry.origin.is_some()) {
+        bytes.push(1);
+        let origins = entries.iter().map(|entry| (entry.origin, entry.source_file_id));
+        bytes = origins.fold(bytes, |bytes, origin| append_fields(bytes, &origin));
+    }
+    if let Some(merge) = merge {
+        bytes = append_fields(bytes, &(2_u8, merge));
+    }
+    if entries[0].shelf_target.is_some() {
+        bytes.push(3);
+        let targets = entries.iter().map(Entry::get_target);
+        bytes = targets.fold(bytes, |bytes, target| append_fields(bytes, &target));
+    }
+    bytes
+}
+
 impl Change {
     /// Sorts and validates `entries`, and computes the id.
-    pub fn new(header: ChangeHeader, mut entries: Vec<Entry>) -> Result<Self> {
+    pub fn new(header: ChangeHeader, entries: Vec<Entry>) -> Result<Self> {
+        Self::new_with_merge(header, entries, None)
+    }
+
+    /// Like `new`, for a change that may complete a merge of branches.
+    pub fn new_with_merge(
+        header: ChangeHeader,
+        mut entries: Vec<Entry>,
+        merge: Option<Box<BranchMerge>>,
+    ) -> Result<Self> {
         let refuse = |message: String| Err(ErrorCode::InvalidRequest.with_message(message));
         if entries.is_empty() {
             return refuse("a change needs at least one entry".into());
@@ -170,15 +256,16 @@ impl Change {
                 ));
             }
         }
-        // The author and the message enter through a digest, so they can be redacted.
-        let text_digest = blake3::hash(&encode_fields(&(&header.author, &header.message)));
-        let fields = (header.idempotency_key, text_digest.as_bytes(), header.authored_time_us);
-        let encoding = encode_fields(&(fields, &entries));
+        check_shelf(&entries)?;
+        entries.iter().try_for_each(Entry::check_origin)?;
+        check_renames(&entries)?;
+        let encoding = encode_hashed_fields(&header, &entries, merge.as_deref());
         check_limit("change_bytes", encoding.len(), CHANGE_BYTES_MAX)?;
         Ok(Self {
             id: blake3::hash(&encoding).into(),
             header,
             entries,
+            merge,
             directives: Default::default(),
         })
     }
@@ -199,6 +286,10 @@ impl Change {
 
     pub fn get_directives(&self) -> &LogDirectives {
         &self.directives
+    }
+
+    pub fn get_merge(&self) -> Option<&BranchMerge> {
+        self.merge.as_deref()
     }
 
     pub fn find_entry_index(&self, path: &FilePath) -> Option<usize> {
@@ -222,8 +313,12 @@ impl Change {
     }
 }
 
+fn append_fields(bytes: Vec<u8>, fields: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(fields, bytes).expect("record fields are serializable")
+}
+
 pub(crate) fn encode_fields(fields: &impl Serialize) -> Vec<u8> {
-    postcard::to_extend(fields, Vec::with_capacity(256)).expect("record fields are serializable")
+    append_fields(Vec::with_capacity(256), fields)
 }
 
 /// The unit of catalog replication.
@@ -245,9 +340,11 @@ impl ChangeRecord {
         merge_time.map_or(authored_time_us, |time| time.as_microsecond())
     }
 
-    pub fn get_version(&self, entry_index: usize) -> Version {
+    pub fn get_version(&self, entry_index: usize, file_ids: &InheritedFileIds) -> Version {
+        let id = self.change.id.get_version_id(entry_index);
         Version {
-            id: self.change.id.get_version_id(entry_index),
+            id,
+            file_id: file_ids.get_file_id(entry_index, id),
             change_id: self.change.id,
             entry: self.change.entries[entry_index].clone(),
             author: self.change.header.author.clone(),
@@ -262,6 +359,7 @@ impl ChangeRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Version {
     pub id: VersionId,
+    pub file_id: FileId,
     pub change_id: ChangeId,
     pub entry: Entry,
     pub author: Arc<str>,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::change::encode_fields;
-use crate::{ChangeId, LockRequest, LogDigest};
+use crate::{Branch, ChangeId, LockRequest, LogDigest, Name};
 
 /// The position of a change in its depot, from 1. Number 0 names the empty tree.
 pub type ChangeNumber = u64;
@@ -133,6 +133,9 @@ pub enum LogOperation {
     /// Keeps `depot`, if it has no number, out of the listings of several depots through `time_us`.
     /// It precedes an imported change with an earlier time, because such a listing has omitted it.
     Unlist { depot: String, time_us: i64 },
+    /// Creates a branch, which `site` asked for, and numbers it like a change. The catalog does not
+    /// implement it, and refuses its entry.
+    Branch { branch: Box<Branch>, site: Name, time_us: i64 },
 }
 
 /// The unit of agreement. Its postcard encoding is a stored format.

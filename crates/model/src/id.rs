@@ -80,6 +80,10 @@ define_id!(
     VersionId, 16, "version"
 );
 define_id!(
+    /// Identifies a file across its renames and branches: the id of the version that began it.
+    FileId, 16, "file_id"
+);
+define_id!(
     /// The hash of a change's header and sorted entries.
     ChangeId, 16, "change"
 );

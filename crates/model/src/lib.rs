@@ -2,6 +2,7 @@
 
 pub mod api;
 mod attributes;
+mod branch;
 mod change;
 mod depot_log;
 mod error;
@@ -14,11 +15,16 @@ mod lock;
 mod message;
 mod nested_paths;
 mod operation;
+mod origin;
 mod path;
 mod path_range;
 mod path_set;
+mod shelf;
+#[cfg(test)]
+mod stored_ids;
 
 pub use attributes::Attributes;
+pub use branch::{Branch, BranchMerge, SourceTree};
 pub use change::{
     Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads,
     GIT_BRANCH_POINT_ATTRIBUTE, GIT_BRANCH_POINT_CLAIM, GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE,
@@ -31,8 +37,8 @@ pub use error::{Error, ErrorCode, Result};
 pub use file_mode::{FileMode, has_conflict};
 pub use fork::{FORK_MESSAGE, ForkId};
 pub use id::{
-    ChangeId, ContentHash, HistoryId, IdempotencyKey, LockRequestId, LogDigest, ParseIdError,
-    RestoreId, StorageKey, VersionId,
+    ChangeId, ContentHash, FileId, HistoryId, IdempotencyKey, LockRequestId, LogDigest,
+    ParseIdError, RestoreId, StorageKey, VersionId,
 };
 pub use layout::{
     Layout, Name, NodeEntry, NodeState, Overrides, Partition, Restore, RestoreCompletion, Site,
@@ -44,6 +50,8 @@ pub use nested_paths::NestedPathFinder;
 pub use operation::{
     OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE, OperationMark, is_operation_attribute,
 };
+pub use origin::{InheritedFileIds, Origin, ParentFile};
 pub use path::{FilePath, PathPrefix, fold_path};
 pub use path_range::PathRange;
 pub use path_set::PathSet;
+pub use shelf::ShelfTarget;

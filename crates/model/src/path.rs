@@ -7,10 +7,12 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::limits::PATH_BYTES_MAX;
-use crate::{Error, ErrorCode, Result, StorageKey};
+use crate::{Error, ErrorCode, IdempotencyKey, Result, StorageKey};
 
 /// The depot of tags and revocations. Its control character makes it unreachable from user paths.
 const SYSTEM_DEPOT_PREFIX: &str = "\u{1}/";
+/// Starts the name of the depot of each user's shelves.
+const SHELF_DEPOT_PREFIX: char = '\u{2}';
 
 /// Returns `text` after NFC normalization and simple case folding, by Unicode 16.0.
 pub fn fold_path(text: &str) -> String {
@@ -60,6 +62,16 @@ impl FilePath {
         Ok(Self::from_valid_text(&format!("{SYSTEM_DEPOT_PREFIX}{name}")))
     }
 
+    /// Returns the path of the entry at `entry_index` of the shelf that `user` saves with `key`.
+    pub fn create_shelf_path(user: &str, key: IdempotencyKey, entry_index: usize) -> Self {
+        let depot = blake3::hash(user.as_bytes()).to_hex();
+        Self::from_valid_text(&format!("{SHELF_DEPOT_PREFIX}{depot:.32}/{key}/{entry_index:06}"))
+    }
+
+    pub fn is_shelf_path(&self) -> bool {
+        self.spelling.starts_with(SHELF_DEPOT_PREFIX)
+    }
+
     fn from_valid_text(text: &str) -> Self {
         let (spelling, folded) = (Arc::<str>::from(text), fold_path(text));
         Self { folded: if folded == text { spelling.clone() } else { folded.into() }, spelling }
@@ -89,12 +101,15 @@ impl FilePath {
     }
 }
 
-/// Accepts system paths too, so it is for stored and node-to-node data. Users' input goes through
+/// Accepts system and shelf paths too, so it is for stored and node-to-node data. Users' input goes through
 /// `FilePath::parse`.
 impl TryFrom<String> for FilePath {
     type Error = Error;
 
     fn try_from(text: String) -> Result<Self> {
+        if let Some(rest) = text.strip_prefix(SHELF_DEPOT_PREFIX) {
+            return Self::parse(rest).map(|_| Self::from_valid_text(&text));
+        }
         match text.strip_prefix(SYSTEM_DEPOT_PREFIX) {
             Some(name) => Self::create_system_path(name),
             None => Self::parse(&text),

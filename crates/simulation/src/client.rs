@@ -128,7 +128,7 @@ fn create_request(
         (None, None) => EntrySource::Deletion,
     };
     let (path, parents) = (entry.path.clone(), entry.parents.clone());
-    EntryRequest { path, parents, attributes: BTreeMap::new(), source }
+    EntryRequest { path, parents, attributes: BTreeMap::new(), source, origin: None }
 }
 
 /// Reports an error that no valid request should get, other than those in `expected`.
@@ -357,6 +357,7 @@ impl World {
             user: saver.owner.user.to_string(),
             workspace: Some(saver.owner.workspace.to_string()),
             files: paths().map(|path| (path, saver.grant)).collect(),
+            is_forced: false,
         });
         let released_grant = saver.filter(|saver| saver.releases).and_then(|saver| saver.grant);
         let directives = LogDirectives {

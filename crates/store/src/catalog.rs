@@ -5,6 +5,7 @@
 
 mod closed_times;
 mod depot_log;
+mod file_ids;
 mod file_state;
 mod heads;
 mod keys;
@@ -27,9 +28,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use deltastore_model::{
-    Change, ChangeId, ChangeRecord, Layout, Partition, Stamp, Version, VersionId,
-};
+use deltastore_model::{ChangeId, ChangeRecord, Layout, Partition, Stamp, Version, VersionId};
 use deltastore_runtime::Disk;
 use parking_lot::{MappedRwLockReadGuard, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
@@ -343,13 +342,8 @@ impl Catalog {
                 })
             })?;
         }
-        let directives = tables.require(header.to_directives(&entries))?;
-        let change = Change::new(header.to_header(), entries)
-            .and_then(|change| change.with_directives(directives))
-            .ok()
-            .filter(|change| change.get_id() == header.id);
         Ok(ChangeRecord {
-            change: Arc::new(tables.require(change)?),
+            change: Arc::new(tables.require(header.to_change(entries))?),
             stamp: tables.get_stamp(version)?,
         })
     }

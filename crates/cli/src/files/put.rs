@@ -122,14 +122,7 @@ async fn is_root_stored(
         message: message.into(),
         authored_time_us: None,
     };
-    let entry = Entry {
-        path: path.clone(),
-        parents: Vec::new(),
-        content: Some(content),
-        storage_key: path.compute_storage_key(),
-        copied_from: None,
-        attributes: Default::default(),
-    };
+    let entry = Entry { content: Some(content), ..Entry::new(path.clone()) };
     let id = Change::new(header, vec![entry])?.get_id().get_version_id(0);
     Ok(ignore_error(client.get_version(path, id).await, ErrorCode::NotFound)?.is_some())
 }
@@ -154,6 +147,7 @@ fn create_entry(
             copied_from: None,
             expected_hash: Some(hash),
         }),
+        origin: None,
     }
 }
 

@@ -58,7 +58,8 @@ fn write_change(text: &mut String, change: &ChangeDocument) {
     let ChangeDocument { number, id, author, site, .. } = change;
     let (time, subject) = (change.time.strftime(TIME_FORMAT), change.message.lines().next());
     let mark = if change.is_incomplete { "(incomplete) " } else { "" };
-    let subject = format!("{mark}{}", subject.unwrap_or(""));
+    let forced = if change.forced { "(forced) " } else { "" };
+    let subject = format!("{forced}{mark}{}", subject.unwrap_or(""));
     write_line(
         text,
         &format!("{number}  {id:.SHORT_ID_DIGITS$}  {time}  {author} at {site}  {subject}"),

@@ -35,6 +35,7 @@ fn create_request(indexes: &[usize], round: u8, bases: &[VersionReference]) -> S
             copied_from: None,
             expected_hash: None,
         }),
+        origin: None,
     };
     let (idempotency_key, entries) =
         (create_idempotency_key(), indexes.iter().map(create_entry).collect());

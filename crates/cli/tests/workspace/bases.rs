@@ -221,6 +221,9 @@ fn the_id_of_an_own_save_confirms_no_guess_at_an_inherited_storage_key() {
             storage_key: FilePath::parse(origin).unwrap().compute_storage_key(),
             copied_from: None,
             attributes: Default::default(),
+            origin: None,
+            shelf_target: None,
+            source_file_id: None,
         };
         assert_eq!(saved["storage_key"], entry.storage_key.to_string());
         saved["change"] == Change::new(header, vec![entry]).unwrap().get_id().to_string()

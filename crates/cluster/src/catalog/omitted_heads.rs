@@ -120,10 +120,15 @@ mod tests {
                 storage_key: Default::default(),
                 copied_from: Some(CopySource { path: path.clone(), id }),
                 attributes: [("k".into(), "v".repeat(1023))].into_iter().collect(),
+                origin: None,
+                shelf_target: None,
+                source_file_id: None,
             };
-            let (author, stamp) = ("ada".into(), Stamp { time_us: 0, site: "a".into() });
+            let (author, stamp) =
+                ("ada".into(), Stamp { time_us: 0, site: "a".into(), is_forced: false });
             Version {
                 id,
+                file_id: id.into(),
                 change_id,
                 entry,
                 author,

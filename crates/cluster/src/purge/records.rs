@@ -102,6 +102,7 @@ impl Purges {
             parents: Vec::new(),
             attributes: [(PURGE_PATH_ATTRIBUTE.into(), path.clone())].into(),
             source: EntrySource::Deletion,
+            origin: None,
         };
         let header = ChangeHeader {
             idempotency_key: IdempotencyKey::default(),

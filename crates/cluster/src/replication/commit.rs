@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{
-    ChangeNumber, ChangeRecord, Name, NumberQuery, Partition, Stamp, VersionId,
+    ChangeNumber, ChangeRecord, InheritedFileIds, Name, NumberQuery, Partition, Stamp, VersionId,
 };
+use deltastore_store::Catalog;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::state::{Replicator, SHORT_ENTRY_COUNT};
+use super::version_cache::CACHED_ENTRY_COUNT_MAX;
 use crate::replica::GetGeneration;
 use crate::rpc::{Failure, FanOut, Outcome, Peer, Request, View};
 use crate::terms::Receipt;
@@ -42,6 +44,8 @@ pub(crate) struct Vote {
     /// The indexes of the entries whose files have other heads, with those heads.
     pub other_heads: Vec<(usize, Vec<VersionId>)>,
     pub number: Option<ChangeNumber>,
+    /// Complete if the reply lists other heads, or if `VersionCache` takes the change.
+    pub file_ids: InheritedFileIds,
 }
 
 impl Request for Commit {
@@ -60,25 +64,34 @@ impl Request for Commit {
 
         let stamp = replicator.apply_with_ancestors(view, &record, &remote_receipts).await?;
         replicator.catalog.sync_store().await?;
-        let (mut other_heads, mut number) = (Vec::new(), None);
-        if lists_other_heads {
-            let is_short = record.change.get_entries().len() <= SHORT_ENTRY_COUNT;
-            (other_heads, number) = replicator
-                .executor
-                .run_job(replicator, is_short, move |replicator| {
-                    Outcome::Ok((
-                        replicator.find_other_heads(&record)?,
-                        replicator.find_number(&record)?,
-                    ))
-                })
-                .await?;
-        }
+        let entry_count = record.change.get_entries().len();
+        let describe = move |replicator: &Replicator| {
+            let list_ids = |catalog: &Catalog| catalog.list_inherited_file_ids(&record.change);
+            let file_ids = replicator.catalog.access_store(list_ids)?;
+            Outcome::Ok(match lists_other_heads {
+                true => (
+                    replicator.find_other_heads(&record)?,
+                    replicator.find_number(&record)?,
+                    file_ids,
+                ),
+                false => (Vec::new(), None, file_ids),
+            })
+        };
+        let (other_heads, number, file_ids) =
+            if lists_other_heads || entry_count <= CACHED_ENTRY_COUNT_MAX {
+                replicator
+                    .executor
+                    .run_job(replicator, entry_count <= SHORT_ENTRY_COUNT, describe)
+                    .await?
+            } else {
+                Default::default()
+            };
         // The generation is read after the sync. If it is the one that the driver expects, then no
         // catch-up that began since has read this disk without the change.
         let generation = replicator.replica.read_state().generation;
         replicator.replica.check_ready(view, partition)?;
         replicator.replica.check_start(start_id)?;
-        Ok(Vote { generation, stamp, other_heads, number })
+        Ok(Vote { generation, stamp, other_heads, number, file_ids })
     }
 }
 
@@ -176,7 +189,7 @@ impl Replicator {
         let target = (view.get_site(), partition);
         let votes = self.rpc.gather_quorum(view, target, FanOut::Complete, request_vote).await?;
         if !view.get_site().is_replica(partition, &self.rpc.name) {
-            self.version_cache.insert_change(record);
+            self.version_cache.insert_change(record, &votes[0].1.file_ids);
         }
         Ok(votes.into_iter().map(|(_, vote)| vote).collect())
     }

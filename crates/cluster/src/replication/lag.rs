@@ -50,6 +50,7 @@ impl Request for MeasureLag {
                     | LogOperation::Close { time_us, .. }
                     | LogOperation::Reserve { time_us, .. }
                     | LogOperation::Unlist { time_us, .. }
+                    | LogOperation::Branch { time_us, .. }
                     | LogOperation::Lock { time_us, .. }) = *operation;
                     lag_us = now_us.saturating_sub(time_us).max(lag_us);
                 }

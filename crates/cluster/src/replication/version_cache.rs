@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeRecord, Version, VersionId};
+use deltastore_model::{ChangeRecord, InheritedFileIds, Version, VersionId};
 use deltastore_store::cache::{CachedValue, MemoryCache, create_cache};
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ use crate::rpc::{EpochObserver, View, compute_encoded_size};
 /// to one whose save was not acknowledged.
 const AGE_MAX: Duration = Duration::from_secs(3600);
 /// The most entries of a change that is cached.
-const ENTRY_COUNT_MAX: usize = 64;
+pub(super) const CACHED_ENTRY_COUNT_MAX: usize = 64;
 /// The memory of an entry beyond the encoded size of its version.
 const ENTRY_OVERHEAD_BYTES: usize = 384;
 const SHARD_BYTES_MIN: usize = 1 << 20;
@@ -51,10 +51,11 @@ impl VersionCache {
     }
 
     /// Skips a large change, whose contents are mostly on other nodes.
-    pub fn insert_change(&self, record: &ChangeRecord) {
+    pub fn insert_change(&self, record: &ChangeRecord, file_ids: &InheritedFileIds) {
         let entry_count = record.change.get_entries().len();
-        if entry_count <= ENTRY_COUNT_MAX {
-            (0..entry_count).for_each(|index| self.insert_version(record.get_version(index)));
+        if entry_count <= CACHED_ENTRY_COUNT_MAX {
+            (0..entry_count)
+                .for_each(|index| self.insert_version(record.get_version(index, file_ids)));
         }
     }
 

@@ -37,15 +37,7 @@ fn create_record(secret: [u8; 32], stamp: Stamp) -> Result<ChangeRecord> {
         message: blake3::Hash::from(secret).to_hex().as_str().into(),
         authored_time_us: None,
     };
-    let path = FilePath::create_system_path(ID_SECRET_RECORD_NAME)?;
-    let entry = Entry {
-        storage_key: path.compute_storage_key(),
-        path,
-        parents: Vec::new(),
-        content: None,
-        copied_from: None,
-        attributes: Default::default(),
-    };
+    let entry = Entry::new(FilePath::create_system_path(ID_SECRET_RECORD_NAME)?);
     Ok(ChangeRecord { change: Arc::new(Change::new(header, vec![entry])?), stamp })
 }
 

@@ -7,8 +7,9 @@ use std::time::Duration;
 use deltastore_model::api::BodyFormat;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX};
 use deltastore_model::{
-    Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, ErrorCode, FilePath, Layout,
-    LogDirectives, Partition, Result, Stamp, StorageKey, Version, VersionId,
+    Change, ChangeHeader, ChangeRecord, Content, ContentHash, CopySource, Entry, ErrorCode, FileId,
+    FilePath, Layout, LogDirectives, ParentFile, Partition, Result, Stamp, StorageKey, Version,
+    VersionId,
 };
 use deltastore_store::{ContentInput, LockCheck};
 use futures::FutureExt;
@@ -35,6 +36,9 @@ const LOOKUP_BATCH_LENGTH: usize = 4096;
 /// The lookup of an upload's parent adds at most this to the time within which its save must answer.
 const PLAN_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// A forced save whose locks are still unknown after this is marked as if it had passed one.
+const FORCED_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// A holder reads an upload's parent at least this many times as fast as the slowest transfer.
 const PARENT_READ_RATE_FACTOR: u64 = 16;
 
@@ -44,6 +48,12 @@ struct Lineage {
     partition: Partition,
     key: StorageKey,
     base: Option<Content>,
+}
+
+/// The files of a new version's parents and of its copy source.
+struct Ancestry {
+    parents: Vec<ParentFile>,
+    source_file_id: Option<FileId>,
 }
 
 /// A path with the versions that its new version refers to.
@@ -99,9 +109,10 @@ impl References<'_> {
         &self,
         layout: &Layout,
         versions: &mut impl Iterator<Item = Result<Version>>,
-    ) -> Result<Lineage> {
+    ) -> Result<(Lineage, Ancestry)> {
         let parents: Vec<_> = versions.take(self.parents.len()).collect();
         let source = self.copied_from.and_then(|_| versions.next()).transpose()?;
+        let source_file_id = source.as_ref().map(|source| source.file_id);
         let mut ancestors = Vec::from_iter(source);
         if let Some(source) = ancestors.first().filter(|source| source.entry.content.is_none()) {
             return refuse(format!(
@@ -119,7 +130,10 @@ impl References<'_> {
             })?);
         }
         let partition = layout.get_partition(self.path.get_depot());
-        Ok(match (self.base, ancestors.first()) {
+        let parents = ancestors[ancestors.len() - self.parents.len()..].iter().map(|parent| {
+            ParentFile { file_id: parent.file_id, is_deletion: parent.entry.content.is_none() }
+        });
+        let lineage = match (self.base, ancestors.first()) {
             (Some(StorageBase { key, content }), _) => {
                 Lineage { partition, key, base: Some(content) }
             }
@@ -127,7 +141,8 @@ impl References<'_> {
                 Lineage { partition, key: entry.storage_key, base: entry.content }
             }
             (None, None) => Lineage { partition, key: self.path.compute_storage_key(), base: None },
-        })
+        };
+        Ok((lineage, Ancestry { parents: parents.collect(), source_file_id }))
     }
 }
 
@@ -155,7 +170,13 @@ impl SaveCoordinator {
         };
         let lineages =
             self.find_lineages((0..requests.len()).map(create_references).collect()).await;
-        let lineages = lineages.into_iter().collect::<Result<Vec<_>>>()?;
+        let resolve_origin = |(result, entry): (Result<(Lineage, Ancestry)>, &mut Entry)| {
+            let (lineage, Ancestry { parents, source_file_id }) = result?;
+            entry.source_file_id = entry.resolve_origin(&parents, source_file_id)?;
+            Ok(lineage)
+        };
+        let lineages = lineages.into_iter().zip(&mut entries).map(resolve_origin);
+        let lineages = lineages.collect::<Result<Vec<_>>>()?;
         for (request, Lineage { key, base, .. }) in requests.iter().zip(&lineages) {
             let hash = match &request.source {
                 EntrySource::Copy(_) | EntrySource::Base(_) => base.map(|content| content.hash),
@@ -172,6 +193,9 @@ impl SaveCoordinator {
         let entry_bytes = entries.len() as u64 * ENTRY_WORK_BYTES;
         let find_violation = async {
             let Some(check) = lock_check else { return Ok(None) };
+            if check.is_forced {
+                return Ok(Some(check));
+            }
             let deadline = compute_deadline(start_time, entry_bytes);
             let may_block = self.depot_log.may_block_save(partition, check.clone(), deadline);
             Ok(may_block.await?.then_some(check))
@@ -188,20 +212,27 @@ impl SaveCoordinator {
             }
             contents.extend(held.filter(|held| content_ids.insert(held.name.get_id())));
         }
-        let stamp = Stamp {
+        let mut stamp = Stamp {
             time_us: self.executor.get_time_us().min(i64::MAX as u64),
             site: self.rpc.site_name.clone(),
+            is_forced: false,
         };
         let content_bytes: u64 = contents.iter().map(|held| held.name.content.size).sum();
         let deadline = compute_deadline(start_time, content_bytes + entry_bytes);
         let header = self.conceal_storage_keys(header, &entries, &stamp, deadline).await?;
         let change = Change::new(header, entries)?.with_directives(directives)?;
         if let Some(check) = violated_check {
+            let is_forced = check.is_forced;
             let confirm =
                 self.depot_log.find_blocking_locks(partition, check, change.get_id(), deadline);
-            let locks = Box::pin(confirm).await?;
-            if !locks.is_empty() {
-                return Ok(Err(locks));
+            if is_forced {
+                let locks = tokio::time::timeout(FORCED_CHECK_TIMEOUT, Box::pin(confirm)).await;
+                stamp.is_forced = !matches!(locks, Ok(Ok(locks)) if locks.is_empty());
+            } else {
+                let locks = Box::pin(confirm).await?;
+                if !locks.is_empty() {
+                    return Ok(Err(locks));
+                }
             }
         }
         let record = ChangeRecord { change: Arc::new(change), stamp };
@@ -216,7 +247,7 @@ impl SaveCoordinator {
         let (parents, copied_from) = (first_parent.as_slice(), copied_from.as_ref());
         let lookup =
             self.find_lineages(vec![References { path: &path, parents, copied_from, base }]);
-        let Lineage { key, base, .. } =
+        let (Lineage { key, base, .. }, _) =
             tokio::time::timeout(PLAN_TIMEOUT, lookup).await.ok()?.pop()?.ok()?;
         if expected_hash.is_some_and(|hash| self.purged.contains((key, hash))) {
             return None;
@@ -251,10 +282,10 @@ impl SaveCoordinator {
         };
         let lineages =
             self.find_lineages((0..requests.len()).map(create_references).collect()).await;
-        let stage = |(index, (request, lineage)): (usize, (StageRequest, Result<Lineage>))| {
+        let stage = |(index, (request, lineage)): (usize, (StageRequest, Result<(Lineage, _)>))| {
             let (coordinator, start_time) = (self.clone(), select_start_time(start_time, index));
             self.executor.run_parallel(async move {
-                let lineage = lineage?;
+                let (lineage, _) = lineage?;
                 if let Some(hash) = request.upload.expected_hash {
                     coordinator.purged.check_save(&request.path, (lineage.key, hash))?;
                 }
@@ -277,7 +308,7 @@ impl SaveCoordinator {
     async fn find_lineages(
         self: &Arc<Self>,
         references: Vec<References<'_>>,
-    ) -> Vec<Result<Lineage>> {
+    ) -> Vec<Result<(Lineage, Ancestry)>> {
         let mut lineages = Vec::with_capacity(references.len());
         while lineages.len() < references.len() {
             let (mut lookups, mut end) = (Vec::new(), lineages.len());
@@ -295,7 +326,7 @@ impl SaveCoordinator {
                 .extend(batch.map(|references| references.derive_lineage(layout, &mut versions)));
             // Each further batch would take as long to fail.
             if let Some(error) = transient_error {
-                lineages.resize(references.len(), Err(error));
+                lineages.resize_with(references.len(), || Err(error.clone()));
             }
         }
         lineages
@@ -438,24 +469,31 @@ impl SaveCoordinator {
     }
 }
 
-/// Refuses an invalid request before anything is stored, and returns its entries without content.
+/// Refuses an invalid request before anything is stored, and returns its entries with placeholders
+/// for their contents.
 fn check_requests(header: &ChangeHeader, requests: &[EntryRequest]) -> Result<Vec<Entry>> {
     if requests.len() > CHANGE_ENTRY_COUNT_MAX {
         let message =
             format!("entry_count={} exceeds the limit of {CHANGE_ENTRY_COUNT_MAX}", requests.len());
         return Err(ErrorCode::TooLarge.with_message(message));
     }
+    let placeholder = Content { hash: ContentHash::default(), size: 0 };
     let create_entry = |request: &EntryRequest| Entry {
         path: request.path.clone(),
         parents: request.parents.clone(),
-        content: None,
+        content: (!matches!(request.source, EntrySource::Deletion)).then_some(placeholder),
         storage_key: StorageKey::default(),
         copied_from: request.source.get_copy_source().cloned(),
         attributes: request.attributes.clone().into(),
+        origin: request.origin,
+        source_file_id: None,
+        shelf_target: None,
     };
     let entries: Vec<_> = requests.iter().map(create_entry).collect();
     match &entries[..] {
-        [entry] => header.check_limits().and_then(|()| entry.check_limits())?,
+        [entry] if entry.origin.is_none() => {
+            header.check_limits().and_then(|()| entry.check_limits())?
+        }
         _ => drop(Change::new(header.clone(), entries.clone())?),
     }
     Ok(entries)

@@ -208,7 +208,7 @@ impl SaveCoordinator {
         record.stamp = votes.iter().map(|vote| &vote.stamp).fold(&record.stamp, Ord::min).clone();
         let number = votes.iter().find_map(|vote| vote.number);
         let create_version = |index| SavedVersion {
-            version: record.get_version(index),
+            version: record.get_version(index, &votes[0].file_ids),
             other_heads: Vec::new(),
             number,
         };

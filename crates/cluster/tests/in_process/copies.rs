@@ -24,6 +24,7 @@ async fn save_files(fixture: &Fixture, directory: &str, sources: Vec<EntrySource
         parents: Vec::new(),
         attributes: BTreeMap::new(),
         source,
+        origin: None,
     };
     let entries = sources.into_iter().enumerate().map(create_entry).collect();
     let saved = fixture.get_node("a1").save_change(create_header(), entries).await.unwrap();

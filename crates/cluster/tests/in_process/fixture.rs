@@ -319,6 +319,12 @@ pub async fn save_source(
     source: EntrySource,
 ) -> Result<Version> {
     let parents = parents.iter().map(|version| version.id).collect();
-    let entry = EntryRequest { path: path.clone(), parents, attributes: BTreeMap::new(), source };
+    let entry = EntryRequest {
+        path: path.clone(),
+        parents,
+        attributes: BTreeMap::new(),
+        source,
+        origin: None,
+    };
     Ok(node.save_change(create_header(), vec![entry]).await?.swap_remove(0).version)
 }

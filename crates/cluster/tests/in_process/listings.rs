@@ -14,6 +14,7 @@ async fn page_ends_among_many_deleted_files_and_the_next_one_continues_in_their_
         parents: Vec::new(),
         attributes: Default::default(),
         source: EntrySource::Deletion,
+        origin: None,
     };
     node.save_change(create_header(), (0..66_000).map(create_deletion).collect()).await.unwrap();
     let paths = ["art/a", "film/a", "game/old/z", "game/z", "level/a", "music/a", "readme"];

@@ -78,9 +78,16 @@ async fn lock_check_adds_no_round_trip_to_an_allowed_save_and_refuses_an_unknown
             user: names.next().unwrap(),
             workspace: names.next(),
             files: vec![(path.clone(), grant)],
+            is_forced: false,
         };
         let (path, source) = (path.clone(), EntrySource::Deletion);
-        let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
+        let entry = EntryRequest {
+            path,
+            parents: vec![],
+            attributes: Default::default(),
+            source,
+            origin: None,
+        };
         let header = ChangeHeader { message: format!("{node} {user}").into(), ..create_header() };
         let (node, start_time) = (fixture.get_node(node), Instant::now());
         let outcome = node.save_unless_locked(header, Default::default(), vec![entry], Some(check));
@@ -107,9 +114,15 @@ async fn replica_that_missed_a_lock_refuses_the_save_too() {
         measure_lock(&fixture, 3 * index, 1).await;
         let path = FilePath::parse(&format!("game/levels/{}/0.umap", 3 * index)).unwrap();
         let files = vec![(path.clone(), None)];
-        let check = LockCheck { user: "other".into(), workspace: None, files };
+        let check = LockCheck { user: "other".into(), workspace: None, files, is_forced: false };
         let source = EntrySource::Deletion;
-        let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
+        let entry = EntryRequest {
+            path,
+            parents: vec![],
+            attributes: Default::default(),
+            source,
+            origin: None,
+        };
         let node = fixture.get_node(name);
         let outcome =
             node.save_unless_locked(create_header(), Default::default(), vec![entry], Some(check));
@@ -130,11 +143,11 @@ async fn delete_files(
     let paths = || (0..path_count).map(create_path);
     let grant = released_grant.map(|id| LockRequestId(id.to_le_bytes()));
     let files = paths().map(|path| (path, grant)).collect();
-    let check = LockCheck { user: user.into(), workspace: None, files };
+    let check = LockCheck { user: user.into(), workspace: None, files, is_forced: false };
     let releases = paths().filter_map(|path| Some((path, grant?))).collect();
     let create_entry = |path| {
         let source = EntrySource::Deletion;
-        EntryRequest { path, parents: vec![], attributes: Default::default(), source }
+        EntryRequest { path, parents: vec![], attributes: Default::default(), source, origin: None }
     };
     let header = ChangeHeader { author: user.into(), message: node.into(), ..create_header() };
     let directives = LogDirectives { releases, ..Default::default() };
@@ -197,7 +210,13 @@ async fn save_with_release(
     let releases = vec![(path.clone(), LockRequestId((grant as u128).to_le_bytes()))];
     let directives = LogDirectives { releases, ..Default::default() };
     let source = EntrySource::Deletion;
-    let entry = EntryRequest { path, parents: vec![], attributes: Default::default(), source };
+    let entry = EntryRequest {
+        path,
+        parents: vec![],
+        attributes: Default::default(),
+        source,
+        origin: None,
+    };
     let header = ChangeHeader {
         author: author.into(),
         message: grant.to_string().into(),

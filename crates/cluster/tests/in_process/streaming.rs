@@ -290,6 +290,7 @@ async fn change_of_several_files_takes_one_round_trip_if_it_fits_a_message() {
                 parents: Vec::new(),
                 attributes: Default::default(),
                 source: EntrySource::Upload(create_upload(input)),
+                origin: None,
             }
         };
         let (start_time, requests) = (tokio::time::Instant::now(), (0..20).map(create_request));

@@ -117,6 +117,9 @@ pub struct ChangeDocument {
     pub author: Arc<str>,
     pub message: Arc<str>,
     pub site: Name,
+    /// Whether the save passed a lock of another holder.
+    #[serde(default)]
+    pub forced: bool,
     /// Under the queried prefix, its tree has only a part of a branch or of a save whose latest part
     /// is at most an hour older. `ChangesReply::unfinished_operations` has no such limit.
     #[serde(default)]

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use super::BodyFormat;
 use crate::{
-    ChangeId, ContentHash, CopySource, Error, ErrorCode, FileHeads, FilePath, LockRequestId, Name,
-    StorageKey, Version, VersionId,
+    ChangeId, ContentHash, CopySource, Error, ErrorCode, FileHeads, FileId, FilePath,
+    LockRequestId, Name, Origin, StorageKey, Version, VersionId,
 };
 
 /// Converts microseconds since the Unix epoch, saturating at the ends of the calendar.
@@ -36,6 +36,8 @@ impl From<&CopySource> for VersionReference {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct VersionDocument {
     pub id: VersionId,
+    /// Equal for the versions of one file, also after a rename.
+    pub file_id: FileId,
     pub path: FilePath,
     pub parents: Vec<VersionId>,
     /// The BLAKE3 hash of the content; null for a deletion.
@@ -51,6 +53,12 @@ pub struct VersionDocument {
     pub site: Name,
     pub time: Timestamp,
     pub change: ChangeId,
+    /// Present and true if the save passed a lock of another holder.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub forced: bool,
+    /// Present if the save named it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
     pub copied_from: Option<VersionReference>,
     pub attributes: BTreeMap<String, String>,
     /// Selects the node of each site that holds the content.
@@ -60,9 +68,10 @@ pub struct VersionDocument {
 impl From<Version> for VersionDocument {
     fn from(version: Version) -> Self {
         let time = convert_time(version.get_time_us());
-        let Version { id, change_id, entry, author, message, stamp, .. } = version;
+        let Version { id, file_id, change_id, entry, author, message, stamp, .. } = version;
         Self {
             id,
+            file_id,
             path: entry.path,
             parents: entry.parents,
             hash: entry.content.map(|content| content.hash),
@@ -74,6 +83,8 @@ impl From<Version> for VersionDocument {
             site: stamp.site,
             time,
             change: change_id,
+            forced: stamp.is_forced,
+            origin: entry.origin,
             copied_from: entry.copied_from.as_ref().map(Into::into),
             attributes: entry.attributes.to_map(),
             storage_key: entry.storage_key,
@@ -108,6 +119,8 @@ pub struct SaveQuery {
     /// content of a renamed and edited file, and the source takes the role of the first parent.
     pub copy_path: Option<String>,
     pub copy_version: Option<VersionId>,
+    /// Decides the `file_id`, and is part of the version's id. Not for a deletion.
+    pub origin: Option<Origin>,
     /// The format of the body; `raw` by default. The base of a delta is the first parent's content.
     pub format: Option<BodyFormat>,
     /// The id of a resumable upload at this site, whose bytes replace the body. Needs `Deltastore-Hash`.
@@ -116,7 +129,8 @@ pub struct SaveQuery {
     pub author: Option<String>,
     /// Needs the import right.
     pub time: Option<Timestamp>,
-    /// Saves the file even if another user has locked it. It is not part of the version's id.
+    /// Saves the file even if another user has locked it, and then marks the version as `forced`. It
+    /// is not part of the version's id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
     /// The user's lock on the file. It overrides an older one that this site still knows.

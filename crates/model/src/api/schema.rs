@@ -5,7 +5,9 @@ use std::borrow::Cow;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
 use super::{BodyFormat, ChangeSelector};
-use crate::{ChangeId, ContentHash, ErrorCode, FilePath, LockRequestId, StorageKey, VersionId};
+use crate::{
+    ChangeId, ContentHash, ErrorCode, FileId, FilePath, LockRequestId, StorageKey, VersionId,
+};
 
 macro_rules! define_string_schema {
     ($($type:ident => $pattern:literal,)*) => {$(
@@ -23,6 +25,7 @@ macro_rules! define_string_schema {
 
 define_string_schema! {
     VersionId => "^[0-9a-f]{32}$",
+    FileId => "^[0-9a-f]{32}$",
     ChangeId => "^[0-9a-f]{32}$",
     LockRequestId => "^[0-9a-f]{32}$",
     ChangeSelector => "^([0-9]{1,11}|[0-9a-f]{12,32})$",

@@ -9,7 +9,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{ErrorReply, SavedDocument, VersionReference};
-use crate::{ChangeId, ContentHash, VersionId};
+use crate::{ChangeId, ContentHash, Origin, VersionId};
 
 /// How bytes represent a content. As text: `raw`, `snapshot` or `delta:BASE_HASH`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,7 +110,8 @@ pub enum StageResult {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct CommitQuery {
-    /// Saves the files even if other users have locked them. It is not part of the change's id.
+    /// Saves the files even if other users have locked them, and then marks the change as `forced`.
+    /// It is not part of the change's id.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
     /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
@@ -143,6 +144,9 @@ pub struct ChangeEntry {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attributes: BTreeMap<String, String>,
     pub source: ChangeSource,
+    /// Decides the `file_id`, and is part of the change's id. Not for a deletion.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
     /// The user's lock on the file. It overrides an older one that this site still knows.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub grant: Option<crate::LockRequestId>,

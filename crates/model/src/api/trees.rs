@@ -9,12 +9,15 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{VersionDocument, VersionReference, convert_time};
-use crate::{ChangeId, ContentHash, FilePath, Name, StorageKey, Version, VersionId};
+use crate::{
+    ChangeId, ContentHash, FileId, FilePath, Name, Origin, StorageKey, Version, VersionId,
+};
 
 /// A version without the fields that it shares with its change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TreeVersion {
     pub id: VersionId,
+    pub file_id: FileId,
     pub path: FilePath,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub parents: Vec<VersionId>,
@@ -25,6 +28,8 @@ pub struct TreeVersion {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub purged: bool,
     pub change: ChangeId,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub origin: Option<Origin>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub copied_from: Option<VersionReference>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -40,6 +45,9 @@ pub struct SharedFields {
     pub message: Arc<str>,
     pub site: Name,
     pub time: Timestamp,
+    /// Whether the save passed a lock of another holder.
+    #[serde(default)]
+    pub forced: bool,
 }
 
 impl From<&Version> for SharedFields {
@@ -49,6 +57,7 @@ impl From<&Version> for SharedFields {
             message: version.message.clone(),
             site: version.stamp.site.clone(),
             time: convert_time(version.get_time_us()),
+            forced: version.stamp.is_forced,
         }
     }
 }
@@ -60,9 +69,11 @@ pub struct ChangeTable(pub BTreeMap<ChangeId, SharedFields>);
 impl ChangeTable {
     /// Adds the fields of its change to `version`. Returns `None` if the table lacks the change.
     pub fn join_version(&self, version: TreeVersion) -> Option<VersionDocument> {
-        let SharedFields { author, message, site, time } = self.0.get(&version.change)?.clone();
+        let SharedFields { author, message, site, time, forced } =
+            self.0.get(&version.change)?.clone();
         Some(VersionDocument {
             id: version.id,
+            file_id: version.file_id,
             path: version.path,
             parents: version.parents,
             hash: version.hash,
@@ -74,6 +85,8 @@ impl ChangeTable {
             site,
             time,
             change: version.change,
+            forced,
+            origin: version.origin,
             copied_from: version.copied_from,
             attributes: version.attributes,
             storage_key: version.storage_key,

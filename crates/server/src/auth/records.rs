@@ -48,6 +48,7 @@ pub async fn save_record(
         parents: Vec::new(),
         attributes: BTreeMap::new(),
         source,
+        origin: None,
     };
     node.save_change(header, vec![entry]).await.map(|_| path)
 }

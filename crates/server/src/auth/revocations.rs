@@ -399,18 +399,11 @@ impl Revocations {
         };
         let create_entry = |name: &String| {
             let path = FilePath::create_system_path(&format!("{DIRECTORY}{name}"))?;
-            Ok(Entry {
-                storage_key: path.compute_storage_key(),
-                path,
-                parents: Vec::new(),
-                content: None,
-                copied_from: None,
-                attributes: Default::default(),
-            })
+            Ok(Entry::new(path))
         };
         let entries = names.iter().map(create_entry).collect::<Result<_>>()?;
         let time_us = Timestamp::now().as_microsecond() as u64;
-        let stamp = Stamp { time_us, site: node.get_site_name().clone() };
+        let stamp = Stamp { time_us, site: node.get_site_name().clone(), is_forced: false };
         Ok(ChangeRecord { change: Change::new(header, entries)?.into(), stamp })
     }
 

@@ -52,8 +52,13 @@ pub async fn claim_value(call: &mut Call) -> HandlerResult {
             authored_time_us: None,
         };
         let (parents, attributes) = Default::default();
-        let entry =
-            EntryRequest { path: path.clone(), parents, attributes, source: EntrySource::Deletion };
+        let entry = EntryRequest {
+            path: path.clone(),
+            parents,
+            attributes,
+            source: EntrySource::Deletion,
+            origin: None,
+        };
         let saved = node.save_change(header, vec![entry]).await?;
         value = find_value(node, &path, NumberQuery::Change(saved[0].version.change_id)).await?;
     }

@@ -113,7 +113,8 @@ fn parse_save(call: &Call) -> Result<(SaveQuery, ChangeHeader, EntryRequest)> {
     let header = create_header(call, &query.message, query.author.as_deref(), query.time)?;
     let (parents, attributes) =
         (std::mem::take(&mut query.parent), parse_attributes(&query.attribute)?);
-    Ok((query, header, EntryRequest { path, parents, attributes, source: EntrySource::Deletion }))
+    let (source, origin) = (EntrySource::Deletion, query.origin);
+    Ok((query, header, EntryRequest { path, parents, attributes, source, origin }))
 }
 
 fn parse_expected_hash(call: &Call) -> Result<Option<ContentHash>> {
@@ -174,19 +175,14 @@ fn describe_saved(saved: SavedVersion) -> SavedDocument {
     }
 }
 
-/// Returns `None` for a forced save.
 fn create_lock_check(
     call: &Call,
     is_forced: bool,
     workspace: Option<String>,
     files: impl IntoIterator<Item = (FilePath, Option<LockRequestId>)>,
-) -> Option<LockCheck> {
-    let user = call.principal.get_user();
-    (!is_forced).then(|| LockCheck {
-        user: user.into(),
-        workspace,
-        files: files.into_iter().collect(),
-    })
+) -> LockCheck {
+    let (user, files) = (call.principal.get_user().into(), files.into_iter().collect());
+    LockCheck { user, workspace, files, is_forced }
 }
 
 fn create_locked_response(locks: Vec<Lock>) -> Response {
@@ -209,7 +205,7 @@ async fn commit_entry(
     );
     let (node, directives) =
         (&call.service.node, parse_directives(call, &header, [(&entry.path, query.release)])?);
-    Ok(match node.save_unless_locked(header, directives, vec![entry], lock_check).await? {
+    Ok(match node.save_unless_locked(header, directives, vec![entry], Some(lock_check)).await? {
         Ok(mut saved) => {
             let hash = saved[0].version.entry.content.map(|content| content.hash);
             let mut saved = describe_saved(saved.swap_remove(0));
@@ -274,7 +270,7 @@ fn parse_entry(
     entry: ChangeEntry,
     bases: &mut impl Iterator<Item = Result<ResolvedBase>>,
 ) -> Result<EntryRequest> {
-    let ChangeEntry { path, parents, attributes, source, .. } = entry;
+    let ChangeEntry { path, parents, attributes, source, origin, .. } = entry;
     let path = call.principal.parse_writable(&path)?;
     let source = match source {
         ChangeSource::Deletion => EntrySource::Deletion,
@@ -289,7 +285,7 @@ fn parse_entry(
             EntrySource::Staged(verify_receipt(call, &path, parents.first().copied(), &receipt)?)
         }
     };
-    Ok(EntryRequest { path, parents, attributes, source })
+    Ok(EntryRequest { path, parents, attributes, source, origin })
 }
 
 pub async fn save_change(call: &mut Call) -> HandlerResult {
@@ -322,7 +318,8 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
     let releases = entries.iter().map(|entry| &entry.path).zip(releases);
     let (node, mut directives) = (&call.service.node, parse_directives(call, &header, releases)?);
     directives.predecessors.extend(request.predecessors);
-    let saved = match node.save_unless_locked(header, directives, entries, lock_check).await? {
+    let saved = match node.save_unless_locked(header, directives, entries, Some(lock_check)).await?
+    {
         Ok(saved) => saved,
         Err(locks) => return Ok(create_locked_response(locks)),
     };

@@ -272,7 +272,7 @@ impl PreparedTag {
         let source =
             if needs_manifest { EntrySource::Upload(upload) } else { EntrySource::Deletion };
         let (path, attributes) = (name.0.clone(), attributes.into());
-        let entry = EntryRequest { path, parents: Vec::new(), attributes, source };
+        let entry = EntryRequest { path, parents: Vec::new(), attributes, source, origin: None };
         Ok(Self { manifest_hash, header, entry })
     }
 

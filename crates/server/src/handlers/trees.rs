@@ -23,18 +23,20 @@ const REPLACEMENT_MEMORY_BYTES: usize = 256;
 const PAGE_REPLACEMENT_COUNT_MAX: usize = 512;
 
 pub fn describe_head(viewer: &Viewer, head: TreeHead) -> TreeVersion {
-    let TreeHead { id, change_id, entry } = head;
+    let TreeHead { id, file_id, change_id, entry } = head;
     let hash = entry.content.map(|content| content.hash);
     let paths = [&entry.path].into_iter().chain(entry.copied_from.iter().map(|from| &from.path));
     let (storage_key, purged) = viewer.describe_storage(paths, entry.storage_key, hash);
     TreeVersion {
         id,
+        file_id,
         path: entry.path,
         parents: entry.parents,
         hash,
         size: entry.content.map_or(0, |content| content.size),
         purged,
         change: change_id,
+        origin: entry.origin,
         copied_from: entry.copied_from.as_ref().map(Into::into),
         attributes: entry.attributes.to_map(),
         storage_key,
@@ -197,11 +199,7 @@ impl Difference<'_> {
         for (heads, version) in destinations.into_iter().zip(versions) {
             let version = version?;
             page.changes.0.insert(version.change_id, SharedFields::from(&version));
-            heads.push(TreeHead {
-                id: version.id,
-                change_id: version.change_id,
-                entry: version.entry,
-            });
+            heads.push(version.into());
         }
         Ok(page)
     }

@@ -1,7 +1,7 @@
 // What a depot's log records: its changes, and the files of one change.
 
 import {
-  createBadge, createDirectoryHeader, createElement, createField, createForm, createLink, createMessage, createPathLinks,
+  createBadge, createDirectoryHeader, createElement, createField, createForcedBadge, createForm, createLink, createMessage, createPathLinks,
   createRow, createSize, createText, createTime, foldPath, formatCount, getDepotPrefix, openRoute,
 } from "./common.js";
 import { createDepotTables } from "./depots.js";
@@ -50,7 +50,7 @@ async function createChangeTable(view, prefix) {
     },
     createItemRow: (change) => {
       const link = createLink({ view: "change", prefix, change: change.number }, `#${change.number}`);
-      const message = [createIncompleteBadge(change), createMessage(change.message.split("\n")[0])];
+      const message = [createForcedBadge(change), createIncompleteBadge(change), createMessage(change.message.split("\n")[0])];
       return createRow([link, message, createText(change.author), change.site, createTime(change.time)], 1);
     },
   });
@@ -115,7 +115,7 @@ export async function renderChange(view) {
   const listLink = createLink({ view: "changes", prefix, number: change.number }, "Earlier changes");
   return [
     createElement("h1", {}, `Change ${change.number} of `, createPathLinks(prefix)),
-    createElement("p", {}, partialBadge, createIncompleteBadge(change), createText(change.author), ` at site ${change.site}, `, createTime(change.time), " · ", listLink),
+    createElement("p", {}, partialBadge, createForcedBadge(change), createIncompleteBadge(change), createText(change.author), ` at site ${change.site}, `, createTime(change.time), " · ", listLink),
     createMessage(change.message),
     ...table,
   ];

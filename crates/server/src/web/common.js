@@ -32,6 +32,7 @@ export function createElement(name, properties = {}, ...children) {
 }
 
 export const createBadge = (text) => createElement("span", { className: "badge" }, text);
+export const createForcedBadge = ({ forced }) => (forced ? Object.assign(createBadge("forced"), { title: "Saved despite a lock" }) : null);
 /** Isolates a user's text, so that its direction does not reorder the text around it. */
 export const createText = (text) => createElement("bdi", {}, text);
 export const createMessage = (text) => createElement("div", { className: "message", dir: "auto" }, text);

@@ -2,7 +2,7 @@
 
 import { isRename, loadChange } from "./changes.js";
 import {
-  createBadge, createButton, createElement, createLink, createMessage, createPathLinks, createRow, createSize, createTable,
+  createBadge, createButton, createElement, createForcedBadge, createLink, createMessage, createPathLinks, createRow, createSize, createTable,
   createText, createTime, foldPath, getDepotPrefix, hasConflict, hasContent,
 } from "./common.js";
 import { loadHeads } from "./files.js";
@@ -138,7 +138,7 @@ export async function renderHistory(view) {
       graph,
       createNumber(version),
       createElement("code", { title: version.id }, version.id.slice(0, 12)),
-      [headIds.has(version.id) ? createBadge(headLabel) : null, createMessage(version.message), createOrigin(version)],
+      [headIds.has(version.id) ? createBadge(headLabel) : null, createForcedBadge(version), createMessage(version.message), createOrigin(version)],
       createText(version.author),
       version.site,
       createTime(version.time),

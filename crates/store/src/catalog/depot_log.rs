@@ -14,8 +14,8 @@ use super::tables::Tables;
 use super::unnumbered::QueueCursor;
 use super::writer::Writer;
 use super::{Catalog, keys};
-use crate::Result;
 use crate::index::{IndexBatch, IndexBytes};
+use crate::{Result, StoreError};
 
 /// The most entries that `list_log_entries` returns.
 const PAGE_LENGTH_MAX: usize = 8192;
@@ -149,6 +149,12 @@ impl Writer<'_> {
                     if state.last.number == 0 {
                         state.unlisted_time_us = state.unlisted_time_us.max(Some(*time_us));
                     }
+                }
+                LogOperation::Branch { branch, .. } => {
+                    return Err(StoreError::InvalidInput(format!(
+                        "the depot log creates branch={:?}, which this release cannot read",
+                        branch.destination
+                    )));
                 }
                 LogOperation::Lock { request, time_us } => {
                     transaction.apply_lock_request(request, *time_us)?;

@@ -32,7 +32,7 @@ pub(super) enum OlderHeads {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct FileState {
     /// The address of the file's first version.
-    pub file_id: u64,
+    pub first_address: u64,
     /// The version that was applied last, which has no child.
     pub latest: Head,
     pub older: OlderHeads,
@@ -65,7 +65,7 @@ impl FileState {
         }
     }
 
-    pub fn parse_heads(file_id: u64, mut address: u64, bytes: &[u8]) -> Option<Self> {
+    pub fn parse_heads(first_address: u64, mut address: u64, bytes: &[u8]) -> Option<Self> {
         let mut reader = Reader::new(if bytes.is_empty() { &[0] } else { bytes });
         let field = reader.read_varint()?;
         let (latest, depth) =
@@ -76,7 +76,7 @@ impl FileState {
                 parents.push(address.checked_sub(reader.read_varint()?)?);
             }
             return Some(Self {
-                file_id,
+                first_address,
                 latest,
                 older: OlderHeads::Inherited { depth, budget, parents },
             });
@@ -87,13 +87,13 @@ impl FileState {
             address = address.checked_sub(field >> 1)?;
             older.push(Head { address, is_deletion: field & 1 == 1 });
         }
-        Some(Self { file_id, latest, older: OlderHeads::Listed(older) })
+        Some(Self { first_address, latest, older: OlderHeads::Listed(older) })
     }
 
     pub fn encode(&self) -> IndexBytes {
         let mut bytes = IndexBytes::new();
         push_varint(&mut bytes, self.get_latest_address());
-        push_varint(&mut bytes, self.get_latest_address() - self.file_id);
+        push_varint(&mut bytes, self.get_latest_address() - self.first_address);
         self.encode_heads(&mut bytes);
         bytes
     }
@@ -101,7 +101,7 @@ impl FileState {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let mut reader = Reader::new(bytes);
         let latest_address = reader.read_varint()?;
-        let file_id = latest_address.checked_sub(reader.read_varint()?)?;
-        Self::parse_heads(file_id, latest_address, reader.get_rest())
+        let first_address = latest_address.checked_sub(reader.read_varint()?)?;
+        Self::parse_heads(first_address, latest_address, reader.get_rest())
     }
 }

@@ -20,6 +20,8 @@ pub(super) const LOSS_KEY: &[u8] = b"L";
 pub(super) const PARTITION_COUNT_KEY: &[u8] = b"P";
 /// -> the address before which all records have format 1.
 pub(super) const BACKLOG_END_KEY: &[u8] = b"U";
+/// -> nothing, once the log has a session of format 3. An index without it lacks the file ids.
+pub(super) const FORMAT_3_KEY: &[u8] = b"X";
 pub(super) const RESTAMP_TABLE: &[u8] = b"R";
 pub(super) const SESSION_START_TABLE: &[u8] = b"s";
 const FILE_TABLE: &[u8] = b"F";
@@ -73,18 +75,23 @@ pub(super) fn parse_file_key(key: &[u8]) -> Option<&str> {
     str::from_utf8(key.strip_prefix(FILE_TABLE)?).ok()
 }
 
-pub(super) fn create_history_prefix(file_id: u64) -> IndexBytes {
-    concatenate(&[b"h", &encode_address(file_id)])
+pub(super) fn create_history_prefix(first_address: u64) -> IndexBytes {
+    concatenate(&[b"h", &encode_address(first_address)])
 }
 
 /// -> the heads of a superseded `FileState`. A file's keys are in descending order of `address`.
-pub(super) fn create_history_key(file_id: u64, address: u64) -> IndexBytes {
+pub(super) fn create_history_key(first_address: u64, address: u64) -> IndexBytes {
     let complement = encode_address(ADDRESS_MAX.saturating_sub(address));
-    concatenate(&[&create_history_prefix(file_id), &complement])
+    concatenate(&[&create_history_prefix(first_address), &complement])
 }
 
 pub(super) fn parse_history_key(key: &[u8]) -> Option<u64> {
     Some(ADDRESS_MAX - parse_trailing_address(key)?)
+}
+
+/// -> the file id of the version at `address` and its entry index, unless it begins a file.
+pub(super) fn create_file_id_key(address: u64) -> IndexBytes {
+    concatenate(&[b"I", &encode_address(address)])
 }
 
 /// -> the stamp that replaces the one in the change's record.

@@ -35,6 +35,8 @@ pub struct LockCheck {
     /// If present, the user's locks in other workspaces block too, unless `files` names their grants.
     pub workspace: Option<String>,
     pub files: Vec<(FilePath, Option<LockRequestId>)>,
+    /// A lock that blocks the save then only sets `Stamp::is_forced`.
+    pub is_forced: bool,
 }
 
 impl LockCheck {

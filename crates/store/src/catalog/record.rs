@@ -4,12 +4,13 @@
 //! each further entry, so that one version is read and verified without the others.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
-    ChangeHeader, ChangeId, ChangeRecord, Content, ContentHash, CopySource, Entry, FilePath,
-    IdempotencyKey, LockRequestId, LogDirectives, LogEntry, Partition, Stamp, StorageKey,
-    VersionId,
+    Change, ChangeHeader, ChangeId, ChangeRecord, Content, ContentHash, CopySource, Entry, FileId,
+    FilePath, IdempotencyKey, LockRequestId, LogDirectives, LogEntry, Origin, Partition, Stamp,
+    StorageKey, VersionId,
 };
 
 use crate::encoding::{Reader, push_sized_bytes, push_varint};
@@ -26,10 +27,17 @@ const AUTHORED_TIME_FLAG: u8 = 1;
 const ENTRY_COUNT_FLAG: u8 = 2;
 const PREDECESSORS_FLAG: u8 = 4;
 const RELEASES_FLAG: u8 = 16;
-const CHANGE_FLAGS: u8 = AUTHORED_TIME_FLAG | ENTRY_COUNT_FLAG | PREDECESSORS_FLAG | RELEASES_FLAG;
+const FORCED_FLAG: u8 = 32;
+const MERGE_FLAG: u8 = 64;
+const CHANGE_FLAGS: u8 = FORCED_FLAG
+    | MERGE_FLAG
+    | AUTHORED_TIME_FLAG
+    | ENTRY_COUNT_FLAG
+    | PREDECESSORS_FLAG
+    | RELEASES_FLAG;
 
 /// The format of these payloads and of the index keys. Each session record carries it.
-pub(super) const FORMAT_VERSION: u64 = 2;
+pub(super) const FORMAT_VERSION: u64 = 3;
 
 const CONTENT_FLAG: u8 = 1;
 /// Without this flag the storage key is that of the entry's own path.
@@ -39,6 +47,13 @@ const ATTRIBUTES_FLAG: u8 = 8;
 /// The high bits of an entry's flags hold its parent count, or this value if a varint does.
 const PARENT_COUNT_ESCAPE: usize = 15;
 const PARENT_COUNT_SHIFT: u32 = 4;
+
+/// Precedes the extended flags of an entry, in place of the length of its path, which is never 0.
+const EXTENSION_ESCAPE: u8 = 0;
+/// These extended flags hold the index in `Origin::ALL` plus 1, or 0.
+const ORIGIN_MASK: u8 = 7;
+const SOURCE_FILE_ID_FLAG: u8 = 8;
+const SHELF_TARGET_FLAG: u8 = 16;
 
 pub(super) enum Payload<'a> {
     Session {
@@ -76,24 +91,38 @@ pub(super) struct StoredHeader<'a> {
     pub message: &'a str,
     pub authored_time_us: Option<i64>,
     pub entry_count: usize,
+    is_forced: bool,
     predecessor_bytes: &'a [u8],
     release_bytes: &'a [u8],
+    merge_bytes: &'a [u8],
 }
 
 /// An entry whose fields after the path are decoded on demand.
 pub(super) struct StoredEntry<'a> {
     flags: u8,
+    extended_flags: u8,
     pub path: &'a str,
     rest: Reader<'a>,
 }
 
-pub(super) fn encode_stamp(stamp: &Stamp, output: &mut Vec<u8>) {
+fn encode_time_and_site(stamp: &Stamp, output: &mut Vec<u8>) {
     push_varint(output, stamp.time_us);
     push_sized_bytes(output, stamp.site.as_bytes());
 }
 
+/// Nothing may follow the stamp in `output`.
+pub(super) fn encode_stamp(stamp: &Stamp, output: &mut Vec<u8>) {
+    encode_time_and_site(stamp, output);
+    output.extend(stamp.is_forced.then_some(1));
+}
+
 pub(super) fn read_stamp(reader: &mut Reader) -> Option<Stamp> {
-    Some(Stamp { time_us: reader.read_varint()?, site: reader.read_text()?.into() })
+    let (time_us, site) = (reader.read_varint()?, reader.read_text()?.into());
+    Some(Stamp { time_us, site, is_forced: reader.read_byte() == Some(1) })
+}
+
+fn push_postcard(output: &mut Vec<u8>, value: &impl serde::Serialize) {
+    push_sized_bytes(output, &postcard::to_stdvec(value).expect("a record is serializable"));
 }
 
 pub(super) fn encode_session(format_version: u64, session: u64) -> Vec<u8> {
@@ -132,11 +161,13 @@ fn encode_header(record: &ChangeRecord, output: &mut Vec<u8>) {
     let flags = select_flag(header.authored_time_us.is_some(), AUTHORED_TIME_FLAG)
         | select_flag(entry_count > 1, ENTRY_COUNT_FLAG)
         | select_flag(!predecessors.is_empty(), PREDECESSORS_FLAG)
-        | select_flag(!releases.is_empty(), RELEASES_FLAG);
+        | select_flag(!releases.is_empty(), RELEASES_FLAG)
+        | select_flag(record.stamp.is_forced, FORCED_FLAG)
+        | select_flag(record.change.get_merge().is_some(), MERGE_FLAG);
     output.push(CHANGE_KIND | flags);
     output.extend(record.change.get_id().0);
     output.extend(header.idempotency_key.0);
-    encode_stamp(&record.stamp, output);
+    encode_time_and_site(&record.stamp, output);
     push_sized_bytes(output, header.author.as_bytes());
     push_sized_bytes(output, header.message.as_bytes());
     if let Some(time_us) = header.authored_time_us {
@@ -158,6 +189,9 @@ fn encode_header(record: &ChangeRecord, output: &mut Vec<u8>) {
         }
         push_sized_bytes(output, &bytes);
     }
+    if let Some(merge) = record.change.get_merge() {
+        push_postcard(output, merge);
+    }
 }
 
 fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
@@ -169,6 +203,12 @@ fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
             | select_flag(!entry.attributes.is_empty(), ATTRIBUTES_FLAG)
             | (entry.parents.len().min(PARENT_COUNT_ESCAPE) as u8) << PARENT_COUNT_SHIFT,
     );
+    let extended_flags = entry.origin.map_or(0, |origin| origin as u8 + 1)
+        | select_flag(entry.source_file_id.is_some(), SOURCE_FILE_ID_FLAG)
+        | select_flag(entry.shelf_target.is_some(), SHELF_TARGET_FLAG);
+    if extended_flags != 0 {
+        output.extend([EXTENSION_ESCAPE, extended_flags]);
+    }
     push_sized_bytes(output, entry.path.as_str().as_bytes());
     if entry.parents.len() >= PARENT_COUNT_ESCAPE {
         push_varint(output, entry.parents.len() as u64);
@@ -184,6 +224,12 @@ fn encode_entry(entry: &Entry, output: &mut Vec<u8>) {
     if let Some(source) = &entry.copied_from {
         push_sized_bytes(output, source.path.as_str().as_bytes());
         output.extend(source.id.0);
+    }
+    if let Some(id) = entry.source_file_id {
+        output.extend(id.0);
+    }
+    if let Some(target) = &entry.shelf_target {
+        push_postcard(output, target);
     }
     for (name, value) in entry.attributes.iter() {
         push_sized_bytes(output, name.as_bytes());
@@ -287,12 +333,17 @@ impl<'a> StoredHeader<'a> {
                 0 => &[],
                 _ => reader.read_sized_bytes()?,
             },
+            merge_bytes: match flags & MERGE_FLAG {
+                0 => &[],
+                _ => reader.read_sized_bytes()?,
+            },
+            is_forced: flags & FORCED_FLAG != 0,
         })
     }
 
     /// Returns the stamp that the change was first stored with.
     pub fn get_original_stamp(&self) -> Stamp {
-        Stamp { time_us: self.time_us, site: self.site.into() }
+        Stamp { time_us: self.time_us, site: self.site.into(), is_forced: self.is_forced }
     }
 
     pub fn list_predecessors(&self) -> Vec<ChangeId> {
@@ -313,13 +364,21 @@ impl<'a> StoredHeader<'a> {
         Some(LogDirectives { predecessors: self.list_predecessors(), releases })
     }
 
-    pub fn to_header(&self) -> ChangeHeader {
-        ChangeHeader {
+    /// Returns `None` unless the change of this header and `entries` has the stored id.
+    pub fn to_change(&self, entries: Vec<Entry>) -> Option<Change> {
+        let header = ChangeHeader {
             idempotency_key: self.idempotency_key,
             author: self.author.into(),
             message: self.message.into(),
             authored_time_us: self.authored_time_us,
-        }
+        };
+        let merge = match self.merge_bytes {
+            [] => None,
+            bytes => Some(postcard::from_bytes(bytes).ok()?),
+        };
+        let directives = self.to_directives(&entries)?;
+        let change = Change::new_with_merge(header, entries, merge).ok()?;
+        change.with_directives(directives).ok().filter(|change| change.get_id() == self.id)
     }
 }
 
@@ -329,7 +388,15 @@ fn parse_path(text: &str) -> Option<FilePath> {
 
 impl<'a> StoredEntry<'a> {
     fn read(mut reader: Reader<'a>) -> Option<Self> {
-        Some(Self { flags: reader.read_byte()?, path: reader.read_text()?, rest: reader })
+        let (flags, mut extended_flags) = (reader.read_byte()?, 0);
+        if reader.get_rest().first() == Some(&EXTENSION_ESCAPE) {
+            [_, extended_flags] = reader.read_array()?;
+        }
+        Some(Self { flags, extended_flags, path: reader.read_text()?, rest: reader })
+    }
+
+    pub fn is_deletion(&self) -> bool {
+        self.flags & CONTENT_FLAG == 0
     }
 
     pub fn parse_path(&self) -> Option<FilePath> {
@@ -368,6 +435,18 @@ impl<'a> StoredEntry<'a> {
             }),
             false => None,
         };
+        let origin = match self.extended_flags & ORIGIN_MASK {
+            0 => None,
+            code => Some(*Origin::ALL.get(usize::from(code) - 1)?),
+        };
+        let source_file_id = match self.extended_flags & SOURCE_FILE_ID_FLAG {
+            0 => None,
+            _ => Some(FileId(reader.read_array()?)),
+        };
+        let shelf_target = match self.extended_flags & SHELF_TARGET_FLAG {
+            0 => None,
+            _ => Some(Arc::new(postcard::from_bytes(reader.read_sized_bytes()?).ok()?)),
+        };
         let mut attributes = BTreeMap::new();
         while has_flag(ATTRIBUTES_FLAG) && !reader.is_empty() {
             attributes.insert(reader.read_text()?.to_owned(), reader.read_text()?.to_owned());
@@ -379,6 +458,9 @@ impl<'a> StoredEntry<'a> {
             storage_key,
             copied_from,
             attributes: attributes.into(),
+            origin,
+            source_file_id,
+            shelf_target,
         })
     }
 }

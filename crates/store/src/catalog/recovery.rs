@@ -50,6 +50,9 @@ impl Writer<'_> {
         } else if partition_count.is_some_and(|count| count != self.catalog.timelines.len() as u64)
         {
             "partition_count has changed"
+        } else if tables.index.get_log_end() > 0 && tables.index.get(keys::FORMAT_3_KEY)?.is_none()
+        {
+            "the index is of an earlier format"
         } else {
             return Ok(());
         };
@@ -108,7 +111,7 @@ impl Writer<'_> {
                 if format_version > 1 {
                     self.end_backlog(record.address)?;
                 }
-                self.commit_session(session, record.address, record.end);
+                self.commit_session(format_version, session, record.address, record.end);
                 return Ok(());
             }
             Some(Payload::LogEntry { partition, entry }) => {

@@ -1,6 +1,6 @@
 //! The latest restamps, in memory.
 //!
-//! A restamp moves a change to an earlier time, so a reader that visits time ranges in several
+//! A restamp moves a change to another time, so a reader that visits time ranges in several
 //! steps can miss it. Such a reader also lists the restamps since its first step.
 
 use std::collections::VecDeque;

@@ -163,10 +163,12 @@ impl Tables {
         version: &StoredVersion,
         likely_path: Option<&FilePath>,
     ) -> Result<Version> {
+        let entry = self.require(version.entry.to_entry(likely_path))?;
         Ok(Version {
             id,
+            file_id: self.get_entry_file_id(version.address, id, &entry)?,
             change_id: version.header.id,
-            entry: self.require(version.entry.to_entry(likely_path))?,
+            entry,
             author: version.header.author.into(),
             message: deltastore_model::intern_message(version.header.message),
             authored_time_us: version.header.authored_time_us,
@@ -192,18 +194,18 @@ impl Tables {
         as_of: u64,
         limit: usize,
     ) -> Result<Vec<FileState>> {
-        let (file_id, latest_address) = (current.file_id, current.get_latest_address());
+        let (first_address, latest_address) = (current.first_address, current.get_latest_address());
         let mut states = Vec::new();
         if latest_address < as_of && limit > 0 {
             states.push(current);
         }
         // States that were superseded after `current` was read are left out.
         let end = as_of.min(latest_address);
-        if end > file_id && states.len() < limit {
-            let first_key = keys::create_history_key(file_id, end - 1);
-            let end_key = compute_prefix_end(&keys::create_history_prefix(file_id));
+        if end > first_address && states.len() < limit {
+            let first_key = keys::create_history_key(first_address, end - 1);
+            let end_key = compute_prefix_end(&keys::create_history_prefix(first_address));
             let parse_state = |(key, value): &(IndexBytes, IndexBytes)| {
-                FileState::parse_heads(file_id, keys::parse_history_key(key)?, value)
+                FileState::parse_heads(first_address, keys::parse_history_key(key)?, value)
             };
             for entry in self.index.scan(&first_key, end_key.as_deref(), limit - states.len())? {
                 states.push(self.require(parse_state(&entry))?);

@@ -77,6 +77,7 @@ impl Item {
     pub fn new(change_address: u64, id: ChangeId, stamp: &Stamp) -> Self {
         let mut input = smallvec::SmallVec::<[u8; 64]>::from_slice(&id.0);
         input.extend_from_slice(stamp.site.as_bytes());
+        input.extend(stamp.is_forced.then_some(0));
         Self {
             time_us: stamp.time_us,
             change_address,

@@ -5,12 +5,15 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
-use deltastore_model::{ChangeId, Entry, FilePath, Stamp, VersionId, fold_path};
+use deltastore_model::{
+    ChangeId, Entry, FilePath, InheritedFileIds, ParentFile, Stamp, VersionId, fold_path,
+};
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 
+use super::file_ids::put_file_ids;
 use super::file_state::{FileState, Head, OlderHeads};
-use super::record::{ChangeLocation, encode_stamp};
+use super::record::{ChangeLocation, FORMAT_VERSION, encode_session, encode_stamp};
 use super::tables::{Lookup, StoredVersion, Tables};
 use super::timeline::{Item, Timeline};
 use super::{Applied, Catalog, ChangeKey, keys};
@@ -37,6 +40,7 @@ struct EntryPlan {
     id_key: IndexBytes,
     file_state: Option<FileState>,
     older_heads: OlderHeads,
+    parents: SmallVec<[ParentFile; 1]>,
 }
 
 /// The lookups for a change that is not stored and whose parents all are.
@@ -57,26 +61,27 @@ impl Tables {
         })
     }
 
-    /// Returns the address of `parent`, which must be a version of `path`.
+    /// Locates `parent`, which must be a version of `path`.
     fn find_parent(
         &self,
         parent: VersionId,
         path: &FilePath,
         state: Option<&FileState>,
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<Head>> {
         // Most parents are the latest version, which needs no lookup by id.
-        if let Some(address) = state.map(FileState::get_latest_address)
-            && self.visit_version(address, |version| Ok(version.compute_id() == parent))?
+        if let Some(latest) = state.map(|state| state.latest)
+            && self.visit_version(latest.address, |version| Ok(version.compute_id() == parent))?
         {
-            return Ok(Some(address));
+            return Ok(Some(latest));
         }
-        let check_path =
-            |version: StoredVersion| match fold_path(version.entry.path) == path.get_folded() {
-                true => Ok(version.address),
-                false => Err(StoreError::InvalidInput(format!(
-                    "parent={parent} is not a version of path={path:?}"
-                ))),
-            };
+        let check_path = |version: StoredVersion| match fold_path(version.entry.path)
+            == path.get_folded()
+        {
+            true => Ok(Head { address: version.address, is_deletion: version.entry.is_deletion() }),
+            false => Err(StoreError::InvalidInput(format!(
+                "parent={parent} is not a version of path={path:?}"
+            ))),
+        };
         Ok(self.find_version(parent, check_path)?.into_option())
     }
 }
@@ -105,17 +110,23 @@ impl Writer<'_> {
             } || (entries.len() > 1
                 && !prefixes.insert(keys::get_id_prefix(version_id)));
             let file_state = tables.get_file_state(&entry.path)?;
-            let mut parent_addresses = SmallVec::new();
+            let (mut parent_addresses, mut parents) = (SmallVec::new(), SmallVec::new());
             for &parent in &entry.parents {
                 match tables.find_parent(parent, &entry.path, file_state.as_ref())? {
-                    Some(address) => parent_addresses.push(address),
+                    Some(Head { address, is_deletion }) => {
+                        parent_addresses.push(address);
+                        parents.push(ParentFile {
+                            file_id: tables.get_file_id(address, parent)?,
+                            is_deletion,
+                        });
+                    }
                     None => missing_parents.push(parent),
                 }
             }
             let id_key =
                 if is_prefix_taken { keys::create_full_id_key(version_id) } else { prefix_key };
             let older_heads = tables.plan_older_heads(file_state.as_ref(), parent_addresses)?;
-            plans.push(EntryPlan { id_key, file_state, older_heads });
+            plans.push(EntryPlan { id_key, file_state, older_heads, parents });
         }
         Ok(if missing_parents.is_empty() {
             Planned::New(ChangePlan(plans))
@@ -139,21 +150,23 @@ impl Writer<'_> {
         if timeline.is_full() {
             timeline.flush_pending(self.get_tables())?;
         }
+        let file_ids = InheritedFileIds::derive(entries, |index| &plan.0[index].parents);
         let location = append()?;
         let mut batch = IndexBatch::default();
+        put_file_ids(&mut batch, &file_ids, &location.addresses);
         for ((plan, entry), &address) in plan.0.into_iter().zip(entries).zip(&location.addresses) {
             batch.put_unordered(&plan.id_key, &keys::encode_number(address));
             if let Some(state) = &plan.file_state {
                 let mut heads = IndexBytes::new();
                 state.encode_heads(&mut heads);
                 batch.put(
-                    &keys::create_history_key(state.file_id, state.get_latest_address()),
+                    &keys::create_history_key(state.first_address, state.get_latest_address()),
                     &heads,
                 );
             }
             let latest = Head { address, is_deletion: entry.content.is_none() };
-            let file_id = plan.file_state.map_or(address, |state| state.file_id);
-            let state = FileState { file_id, latest, older: plan.older_heads };
+            let first_address = plan.file_state.map_or(address, |state| state.first_address);
+            let state = FileState { first_address, latest, older: plan.older_heads };
             batch.put(&keys::create_file_key(entry.path.get_folded()), &state.encode());
         }
         let partition = self.catalog.get_partition(entries[0].path.get_depot());
@@ -200,8 +213,11 @@ impl Writer<'_> {
         self.get_tables().index.write(batch, log_end);
     }
 
-    pub fn commit_session(&self, session: u64, address: u64, log_end: u64) {
+    pub fn commit_session(&self, format_version: u64, session: u64, address: u64, log_end: u64) {
         let mut batch = IndexBatch::default();
+        if format_version >= 3 {
+            batch.put(keys::FORMAT_3_KEY, &[]);
+        }
         batch.put(&keys::create_session_key(session), &keys::encode_number(address));
         batch.put(&keys::create_session_start_key(address), &[]);
         self.get_tables().index.write(batch, log_end);
@@ -211,9 +227,9 @@ impl Writer<'_> {
     pub fn log_session(&mut self) -> Result<()> {
         if let Some(session) = *self.unlogged_session {
             self.end_backlog(self.get_tables().log.get_end())?;
-            let payload = super::record::encode_session(super::record::FORMAT_VERSION, session);
+            let payload = encode_session(FORMAT_VERSION, session);
             let Appended { address, end, .. } = self.get_tables().log.append(&[&payload])?;
-            self.commit_session(session, address, end);
+            self.commit_session(FORMAT_VERSION, session, address, end);
             *self.unlogged_session = None;
         }
         Ok(())

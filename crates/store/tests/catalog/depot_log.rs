@@ -40,8 +40,11 @@ fn save_after(catalog: &Catalog, mut record: ChangeRecord, predecessors: &[Chang
     let change = Change::clone(&record.change).with_directives(directives);
     record.change = Arc::new(change.unwrap());
     catalog.apply_change(&record).unwrap();
-    assert_eq!(catalog.get_change(record.get_version(0).id).unwrap().as_ref(), Some(&record));
-    record.get_version(0)
+    assert_eq!(
+        catalog.get_change(record.change.get_id().get_version_id(0)).unwrap().as_ref(),
+        Some(&record)
+    );
+    catalog.get_version(record.change.get_id().get_version_id(0)).unwrap().unwrap()
 }
 
 /// Every path from the root leads back to it, and there are 2^40 of them.
@@ -50,7 +53,10 @@ fn dense_cycles_of_predecessors_are_numbered_after_their_parents() {
     for limit in [1, 7, 100] {
         let catalog = open_catalog(&MemoryDisk::new(0), 1);
         let create_child = |time_us, parent: &ChangeRecord| {
-            create_record(time_us, vec![create_entry("d/a", &[parent.get_version(0).id])])
+            create_record(
+                time_us,
+                vec![create_entry("d/a", &[parent.change.get_id().get_version_id(0)])],
+            )
         };
         let root = create_record(1, vec![create_entry("d/a", &[])]);
         let parents = Vec::from_iter((100..140).map(|time_us| create_child(time_us, &root)));
@@ -77,8 +83,11 @@ fn change_follows_its_parent_copy_source_and_predecessor_whatever_their_times() 
     for limit in [1, 2, 100] {
         let catalog = open_catalog(&MemoryDisk::new(0), 1);
         let parent = create_record(4, vec![create_entry("d/a", &[])]);
-        let source = create_record(3, vec![create_entry("d/a", &[parent.get_version(0).id])]);
-        let Version { id, entry, .. } = source.get_version(0);
+        let source = create_record(
+            3,
+            vec![create_entry("d/a", &[parent.change.get_id().get_version_id(0)])],
+        );
+        let Version { id, entry, .. } = source.get_version(0, &Default::default());
         let copied_from = Some(CopySource { path: entry.path, id });
         let copy = create_record(2, vec![Entry { copied_from, ..create_entry("d/b", &[]) }]);
         let last = create_record(1, vec![create_entry("d/c", &[])]);
@@ -113,7 +122,7 @@ fn predecessor_that_descends_from_the_change_is_ignored() {
     for (parent_time, child_time) in [(1, 2), (2, 1)] {
         let catalog = open_catalog(&MemoryDisk::new(0), 1);
         let parent = create_record(parent_time, vec![create_entry("d/a", &[])]);
-        let entry = create_entry("d/a", &[parent.get_version(0).id]);
+        let entry = create_entry("d/a", &[parent.change.get_id().get_version_id(0)]);
         let child = create_record(child_time, vec![entry]);
         let expected = [parent.change.get_id(), child.change.get_id()];
         save_after(&catalog, parent, &expected);

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_model::{
-    ChangeRecord, Content, ContentHash, CopySource, Entry, FilePath, Stamp, StorageKey, Version,
+    ChangeRecord, Content, ContentHash, CopySource, Entry, FileId, FilePath, Origin, Stamp,
+    StorageKey, Version,
 };
 use deltastore_runtime::MemoryDisk;
 use deltastore_store::{Applied, Catalog, CatalogOptions, LogPosition, Result, StoreError};
@@ -56,7 +57,11 @@ impl Harness {
             2..=8 => 1 << 50,
             _ => (1 << 50) + self.random.random_range(0..3000),
         };
-        Stamp { time_us, site: (*["a", "b", "site-c"].choose(&mut self.random).unwrap()).into() }
+        Stamp {
+            time_us,
+            site: (*["a", "b", "site-c"].choose(&mut self.random).unwrap()).into(),
+            is_forced: self.random.random_ratio(1, 8),
+        }
     }
 
     fn create_entry(&mut self, path: FilePath) -> Entry {
@@ -86,6 +91,12 @@ impl Harness {
         if let Some(source) = self.versions.choose(random).filter(|_| random.random_ratio(1, 8)) {
             entry.copied_from = Some(CopySource { path: source.entry.path.clone(), id: source.id });
             entry.storage_key = StorageKey(random.random());
+        }
+        let origin = Origin::ALL.choose(random).copied().filter(|&origin| origin != Origin::Rename);
+        let source_file_id = random.random_ratio(1, 4).then(|| FileId(random.random()));
+        let candidate = Entry { origin, source_file_id, ..entry.clone() };
+        if candidate.check_origin().is_ok() {
+            entry = candidate;
         }
         let attribute_count = random.random_range(0..8_usize).saturating_sub(5);
         entry.attributes = (0..attribute_count)

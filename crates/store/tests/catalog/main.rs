@@ -2,6 +2,7 @@
 
 mod depot_log;
 mod faults;
+mod file_ids;
 mod fuzz;
 mod many_heads;
 mod model;
@@ -32,14 +33,8 @@ const OPTIONS: CatalogOptions = CatalogOptions {
 
 fn create_entry(path: &str, parents: &[VersionId]) -> Entry {
     let path = FilePath::parse(path).unwrap();
-    Entry {
-        storage_key: path.compute_storage_key(),
-        path,
-        parents: parents.to_vec(),
-        content: Some(Content { hash: ContentHash::compute(b"x"), size: 1 }),
-        copied_from: None,
-        attributes: Default::default(),
-    }
+    let content = Some(Content { hash: ContentHash::compute(b"x"), size: 1 });
+    Entry { parents: parents.to_vec(), content, ..Entry::new(path) }
 }
 
 fn create_record(number: u32, entries: Vec<Entry>) -> ChangeRecord {
@@ -49,12 +44,14 @@ fn create_record(number: u32, entries: Vec<Entry>) -> ChangeRecord {
         message: "\u{e9}".repeat(number as usize % 7 * 20).into(),
         authored_time_us: (number % 11 == 10).then_some(i64::from(number as i32)),
     };
-    let stamp = Stamp { time_us: u64::from(number), site: "a".into() };
+    let stamp = Stamp { time_us: u64::from(number), site: "a".into(), is_forced: false };
     ChangeRecord { change: Arc::new(Change::new(header, entries).unwrap()), stamp }
 }
 
+/// Gives each version a file of its own.
 fn list_versions(record: &ChangeRecord) -> impl Iterator<Item = Version> {
-    (0..record.change.get_entries().len()).map(|entry_index| record.get_version(entry_index))
+    (0..record.change.get_entries().len())
+        .map(|entry_index| record.get_version(entry_index, &Default::default()))
 }
 
 fn scrub_catalog(catalog: &Catalog) -> Result<()> {
@@ -72,7 +69,7 @@ fn open_catalog(disk: &MemoryDisk, session: u64) -> Catalog {
 fn save_version(catalog: &Catalog, number: u32, path: &str, parents: &[VersionId]) -> Version {
     let record = create_record(number, vec![create_entry(path, parents)]);
     assert_eq!(catalog.apply_change(&record).unwrap(), Applied::Stored(record.stamp.clone()));
-    record.get_version(0)
+    record.get_version(0, &catalog.list_inherited_file_ids(&record.change).unwrap())
 }
 
 #[test]
@@ -82,7 +79,7 @@ fn change_with_a_missing_parent_stores_nothing() {
     let record = create_record(1, vec![create_entry("d/a", &[]), create_entry("d/b", &[missing])]);
     assert_eq!(catalog.apply_change(&record).unwrap(), Applied::MissingParents(vec![missing]));
     assert_eq!(catalog.get_position(), position);
-    assert_eq!(catalog.get_version(record.get_version(0).id).unwrap(), None);
+    assert_eq!(catalog.get_version(record.change.get_id().get_version_id(0)).unwrap(), None);
 }
 
 #[test]
@@ -133,7 +130,9 @@ fn largest_change_is_stored_whole_or_not_at_all() {
     for version in list_versions(&record) {
         assert_eq!(catalog.get_version(version.id).unwrap(), Some(version));
     }
-    assert!(catalog.get_change(record.get_version(777).id).unwrap() == Some(record));
+    assert!(
+        catalog.get_change(record.change.get_id().get_version_id(777)).unwrap() == Some(record)
+    );
 }
 
 #[test]
@@ -204,10 +203,10 @@ fn other_partition_count_rebuilds_the_timelines() {
 #[test]
 fn newer_format_version_is_refused() {
     let disk = MemoryDisk::new(0);
-    let session_record = [1, 3, 0, 0, 0, 0, 0, 0, 0, 0];
+    let session_record = [1, 4, 0, 0, 0, 0, 0, 0, 0, 0];
     Log::open(disk.mount(), "catalog", 1 << 20, 0).unwrap().append(&[&session_record]).unwrap();
     let error = Catalog::open(disk.mount(), OPTIONS, 1).err().unwrap();
-    assert!(error.to_string().contains("format_version=3"), "{error}");
+    assert!(error.to_string().contains("format_version=4"), "{error}");
 }
 
 #[test]

@@ -31,7 +31,7 @@ fn every_earlier_head_set_is_listed_while_heads_are_added_deleted_and_merged() {
         entry.content = entry.content.filter(|_| parents.is_empty() || rng.bool());
         let record = create_record(number, vec![entry]);
         catalog.apply_change(&record).unwrap();
-        ids.push(record.get_version(0).id);
+        ids.push(record.change.get_id().get_version_id(0));
         heads = heads.difference(&parents).chain(ids.last()).copied().collect();
         states.push((catalog.get_position().sequence, Vec::from_iter(heads.clone())));
         assert_eq!(catalog.get_head_ids(&path).unwrap(), states[number as usize].1);

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use deltastore_model::{
-    ChangeRecord, FileHeads, FilePath, Layout, Partition, PathPrefix, PathSet, Version,
+    ChangeRecord, Entry, FileHeads, FilePath, InheritedFileIds, Layout, ParentFile, Partition,
+    PathPrefix, PathSet, Version,
 };
 use deltastore_store::{Catalog, ChangeKey, ListQuery, Result, Summary};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
-use crate::{PARTITION_COUNT, list_versions};
+use crate::PARTITION_COUNT;
 
 const PREFIXES: [&str; 6] = ["", "a", "art/", "ART/f1", "b", "none/"];
 
@@ -57,11 +58,20 @@ impl Model {
     }
 
     pub fn list_versions(&self) -> Vec<(u64, Version)> {
-        let changes = self.list_changes();
-        let versions = changes.iter().flat_map(|(sequence, record)| {
-            list_versions(record).map(|version| (*sequence, version))
-        });
-        versions.collect()
+        let (mut versions, mut files) = (Vec::new(), BTreeMap::<_, ParentFile>::new());
+        for (sequence, record) in self.list_changes() {
+            let entries = record.change.get_entries();
+            let list_parents =
+                |entry: &Entry| Vec::from_iter(entry.parents.iter().map(|id| files[id]));
+            let parents = Vec::from_iter(entries.iter().map(list_parents));
+            let file_ids = InheritedFileIds::derive(entries, |index| &parents[index]);
+            for version in (0..entries.len()).map(|index| record.get_version(index, &file_ids)) {
+                let (file_id, is_deletion) = (version.file_id, version.entry.content.is_none());
+                files.insert(version.id, ParentFile { file_id, is_deletion });
+                versions.push((sequence, version));
+            }
+        }
+        versions
     }
 
     /// Panics if a query gives another answer than the model, and returns its error if it fails.

@@ -60,7 +60,7 @@ impl LibraryClient {
             message: save.key.clone(),
             author: None,
             time: None,
-            entries: vec![SaveEntry { path, parents, attributes, source }],
+            entries: vec![SaveEntry { path, parents, attributes, source, origin: None }],
         };
         let version =
             self.0.save_change(request, &Progress::default()).await?.swap_remove(0).version;

@@ -221,6 +221,7 @@ async fn stage_files(
             source,
             grant: None,
             release: None,
+            origin: None,
         });
     }
     Ok(request)

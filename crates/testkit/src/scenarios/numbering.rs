@@ -44,6 +44,7 @@ async fn save_file(client: Client, seed: u64) -> Result<(ChangeId, Instant)> {
             copied_from: None,
             expected_hash: None,
         }),
+        origin: None,
     };
     let (idempotency_key, message) = (seed.to_string(), String::new());
     let request =

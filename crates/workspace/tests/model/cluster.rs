@@ -11,7 +11,8 @@ use deltastore_model::api::{
     PatternsReply, ReleaseRequest, TagRequest, TreeVersion,
 };
 use deltastore_model::{
-    ChangeId, ContentHash, ErrorCode, FilePath, LockRequestId, VersionId, fold_path,
+    Change, ChangeHeader, ChangeId, Content, ContentHash, CopySource, Entry, ErrorCode, FileId,
+    FilePath, InheritedFileIds, LockRequestId, ParentFile, VersionId, fold_path,
 };
 use deltastore_workspace::{Cluster, UploadHasher, WorkingCopy};
 use jiff::Timestamp;
@@ -111,13 +112,49 @@ impl Store {
         (1..=self.get_last_number()).find(is_selected).map_or_else(create_not_found, Ok)
     }
 
+    /// Checks the origins of the versions of one change, and derives their file ids as a node does.
+    fn assign_file_ids(&self, versions: &mut [Version]) -> Result<()> {
+        let (mut entries, mut parents) = (Vec::new(), Vec::new());
+        for Version { path, parents: parent_ids, hash, size, copied_from, origin, .. } in &*versions
+        {
+            let describe_parent = |&id| {
+                let parent = self.find_version(path, id)?;
+                Ok(ParentFile { file_id: parent.file_id, is_deletion: parent.deleted })
+            };
+            let files = parent_ids.iter().map(describe_parent).collect::<Result<Vec<_>>>()?;
+            let source = copied_from.as_ref().map(|source| {
+                self.find_version(&FilePath::parse(&source.path).unwrap(), source.id).unwrap()
+            });
+            let mut entry = Entry {
+                parents: parent_ids.clone(),
+                content: hash.map(|hash| Content { hash, size: *size }),
+                copied_from: source
+                    .as_ref()
+                    .map(|source| CopySource { path: source.path.clone(), id: source.id }),
+                origin: *origin,
+                ..Entry::new(path.clone())
+            };
+            entry.source_file_id =
+                entry.resolve_origin(&files, source.map(|source| source.file_id))?;
+            entries.push(entry);
+            parents.push(files);
+        }
+        let file_ids = InheritedFileIds::derive(&entries, |index| &parents[index]);
+        for (index, version) in versions.iter_mut().enumerate() {
+            version.file_id = file_ids.get_file_id(index, version.id);
+        }
+        let (idempotency_key, author, message, authored_time_us) = Default::default();
+        Change::new(ChangeHeader { idempotency_key, author, message, authored_time_us }, entries)?;
+        Ok(())
+    }
+
     fn create_version(
         &mut self,
         entry: SaveEntry,
         (change, index): (ChangeId, usize),
         request: (&str, &str),
     ) -> Result<Version> {
-        let SaveEntry { path, parents, attributes, source } = entry;
+        let SaveEntry { path, parents, attributes, source, origin: recorded_origin } = entry;
         let parent = parents
             .iter()
             .map(|id| self.find_version(&path, *id).expect("each parent is a version of the path"))
@@ -151,6 +188,9 @@ impl Store {
         self.contents.extend(hash.zip(bytes));
         Ok(Version {
             id: change.get_version_id(index),
+            file_id: FileId::default(),
+            forced: false,
+            origin: recorded_origin,
             storage_key: origin
                 .as_ref()
                 .or(parent.first())
@@ -193,7 +233,9 @@ impl Store {
                 let index = paths.binary_search(&entry.path.get_folded().to_owned()).unwrap();
                 self.create_version(entry, (change, index), (user, &request.message))
             };
-            let versions = request.entries.drain(..).map(create_version).collect::<Result<_>>()?;
+            let mut versions: Vec<_> =
+                request.entries.drain(..).map(create_version).collect::<Result<_>>()?;
+            self.assign_file_ids(&mut versions)?;
             self.changes.push(versions);
             self.locks.retain(|lock| releases.get(lock.path.get_folded()) != Some(&lock.grant));
         }
@@ -359,10 +401,13 @@ impl Cluster for MemoryCluster<'_> {
             message: message.clone(),
             site: site.clone(),
             is_incomplete: false,
+            forced: false,
         };
         let convert = |version: &Version| {
             let Version {
                 id,
+                file_id,
+                origin,
                 path,
                 parents,
                 hash,
@@ -376,6 +421,8 @@ impl Cluster for MemoryCluster<'_> {
             } = version.clone();
             TreeVersion {
                 id,
+                file_id,
+                origin,
                 path,
                 parents,
                 hash,

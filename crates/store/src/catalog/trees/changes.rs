@@ -67,11 +67,11 @@ struct ChangeSearch<'a> {
 
 impl Tables {
     fn describe_change(&self, row: &NumberRow, first: &StoredVersion) -> Result<ChangeDocument> {
-        let SharedFields { author, message, site, .. } = self.read_shared_fields(first)?;
+        let SharedFields { author, message, site, forced, .. } = self.read_shared_fields(first)?;
         let (number, id, time) = (row.number, first.header.id, convert_time(row.time_us));
         let is_incomplete = first.header.idempotency_key.marks_incomplete_change()
             && self.read_operation_mark(first)?.is_none();
-        Ok(ChangeDocument { number, id, time, author, message, site, is_incomplete })
+        Ok(ChangeDocument { number, id, time, author, message, site, forced, is_incomplete })
     }
 
     pub(super) fn has_entry_in(&self, first: &StoredVersion, ranges: &[PathRange]) -> Result<bool> {
@@ -316,10 +316,14 @@ impl Catalog {
             && byte_count < PAGE_BYTES_TARGET
             && let Some(index) = indexes.next()
         {
-            let read_entry = |version: StoredVersion| tables.require(version.entry.to_entry(None));
-            let entry = tables.visit_entry(change_id, index, read_entry)?;
+            let read_entry = |version: StoredVersion| {
+                Ok((version.address, tables.require(version.entry.to_entry(None))?))
+            };
+            let (address, entry) = tables.visit_entry(change_id, index, read_entry)?;
             byte_count += size_of::<TreeHead>() + entry.estimate_variable_bytes();
-            versions.push(TreeHead { id: change_id.get_version_id(index), change_id, entry });
+            let id = change_id.get_version_id(index);
+            let file_id = tables.get_entry_file_id(address, id, &entry)?;
+            versions.push(TreeHead { id, file_id, change_id, entry });
         }
         Ok(ChangeVersions { change, versions, next_index: indexes.next(), is_partial })
     }

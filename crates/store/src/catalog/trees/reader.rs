@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use deltastore_model::api::{SharedFields, convert_time};
 use deltastore_model::{
-    ChangeId, ChangeNumber, Entry, PathRange, Version, VersionId, intern_message,
+    ChangeId, ChangeNumber, Entry, FileId, PathRange, Version, VersionId, intern_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,13 +27,14 @@ const CACHED_CHANGE_COUNT_MAX: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TreeHead {
     pub id: VersionId,
+    pub file_id: FileId,
     pub change_id: ChangeId,
     pub entry: Entry,
 }
 
 impl From<Version> for TreeHead {
-    fn from(Version { id, change_id, entry, .. }: Version) -> Self {
-        Self { id, change_id, entry }
+    fn from(Version { id, file_id, change_id, entry, .. }: Version) -> Self {
+        Self { id, file_id, change_id, entry }
     }
 }
 
@@ -85,7 +86,9 @@ impl<'a> TreeReader<'a> {
         };
         let change = self.load_change(tables.require(address.checked_sub(distance))?)?;
         let (id, entry) = (change.id.get_version_id(entry_index), entry.to_entry(None));
-        let head = TreeHead { id, change_id: change.id, entry: tables.require(entry)? };
+        let entry = tables.require(entry)?;
+        let file_id = tables.get_entry_file_id(address, id, &entry)?;
+        let head = TreeHead { id, file_id, change_id: change.id, entry };
         Ok(LoadedHead { head, change })
     }
 
@@ -167,6 +170,7 @@ impl Tables {
             message: intern_message(header.message),
             time: convert_time(header.authored_time_us.unwrap_or(stamp.time_us as i64)),
             site: stamp.site,
+            forced: stamp.is_forced,
         })
     }
 

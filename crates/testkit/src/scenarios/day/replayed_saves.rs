@@ -144,6 +144,7 @@ impl ReplayedFile {
             grant: None,
             release: None,
             source,
+            origin: None,
         })
     }
 

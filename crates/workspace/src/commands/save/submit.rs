@@ -69,7 +69,7 @@ fn create_save_entry(
     };
     let attributes = entry.value.map(|value| value.mode.to_attributes()).unwrap_or_default();
     let path = workspace.prefix.get_server_path(&entry.path)?;
-    Ok(SaveEntry { path, parents: entry.get_parents(0).to_vec(), attributes, source })
+    Ok(SaveEntry { path, parents: entry.get_parents(0).to_vec(), attributes, source, origin: None })
 }
 
 /// Returns the key and the last grant of each lock that `save` can end itself. That spares the
@@ -307,7 +307,7 @@ async fn merge_remaining_parents(
             let copy = SaveSource::Copy(CopySource { path: path.clone(), id });
             let parents = [&[id], save.entries[index].get_parents(round)].concat();
             let source = if deleted { SaveSource::Deletion } else { copy };
-            SaveEntry { path, parents, attributes, source }
+            SaveEntry { path, parents, attributes, source, origin: None }
         };
         if indexes.is_empty() {
             break;
