@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_runtime::{Priority, watch};
+use deltastore_runtime::watch;
+use deltastore_scheduler::JobClass;
 use derive_new::new;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -98,8 +99,8 @@ impl Request for RunPass {
     type Reply = Option<(u64, u64)>;
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Background
+    fn is_long_poll(&self) -> bool {
+        true
     }
 
     async fn serve(self, audit: &Arc<Audit>, _: &Arc<View>) -> Outcome<Self::Reply> {
@@ -218,6 +219,7 @@ impl<C: Send + Sync + 'static, F: Future<Output = Outcome<()>> + Send + 'static>
     for PassWorker<C, F>
 {
     const NAME: &str = "audit";
+    const CLASS: JobClass = JobClass::Repair;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {

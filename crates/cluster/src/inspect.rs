@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use deltastore_model::{Error, ErrorCode, FilePath, Result, Site, StorageKey, Version};
-use deltastore_runtime::Priority;
+use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::ContentInfo;
 use derive_new::new;
 use futures::future::{OptionFuture, join, join_all};
@@ -24,8 +24,8 @@ impl Request for ListContents {
     type Handler = Inspector;
     type Reply = Vec<ContentInfo>;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Bulk
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     async fn serve(self, inspector: &Arc<Inspector>, _: &Arc<View>) -> Outcome<Vec<ContentInfo>> {
@@ -59,12 +59,14 @@ impl Request for VerifyContent {
                 store.verify(key, hash)
             })
         };
-        let (executor, store) = (&inspector.executor, &inspector.store);
-        match self.evicts_key {
+        let context = match self.evicts_key {
             // A read waits for this one.
-            true => executor.run_download_job(store, self.name.content.size, verify).await,
-            false => executor.run_verification_job(store, self.name.content.size, verify).await,
-        }
+            true => JobContext::get_current(),
+            false => JobContext::new(JobClass::Maintenance, JobContext::get_current().user),
+        };
+        let job =
+            inspector.executor.run_queued_job(&inspector.store, self.name.content.size, verify);
+        context.run_async(job).await
     }
 }
 

@@ -13,7 +13,6 @@ use deltastore_model::{
     ChangeRecord, ClosedTimes, Error, ErrorCode, HistoryId, Layout, LogEntry, Partition, Restore,
     RestoreCompletion, RestoreId, Result, Site,
 };
-use deltastore_runtime::Priority;
 use deltastore_store::{Applied, AppliedEntry, Blob, Catalog, Encoded};
 use derive_new::new;
 use futures::future::try_join_all;
@@ -70,8 +69,8 @@ impl Request for RunRestoreAction {
     type Reply = NodeState;
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Bulk
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -165,8 +164,8 @@ impl Request for RestoreContent {
     type Handler = Restorer;
     type Reply = ();
 
-    fn get_priority(&self) -> Priority {
-        Priority::Bulk
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     fn get_work_bytes(&self) -> u64 {

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use deltastore_model::{ErrorCode, Name};
+use deltastore_scheduler::JobClass;
 use deltastore_store::{Catalog, ContentStore, StoreError};
 use derive_new::new;
 use parking_lot::Mutex;
@@ -281,6 +282,7 @@ pub(crate) struct MaintenanceWorker<S> {
 
 impl<S: Store> Worker for MaintenanceWorker<S> {
     const NAME: &str = S::NAME;
+    const CLASS: JobClass = JobClass::Repair;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let storage = &self.storage;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_runtime::watch;
+use deltastore_scheduler::JobClass;
 use derive_new::new;
 use tokio::time::sleep;
 
@@ -26,6 +27,7 @@ pub(crate) struct WarmUpWorker {
 
 impl Worker for WarmUpWorker {
     const NAME: &str = "warm_up";
+    const CLASS: JobClass = JobClass::Read;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         self.executor.sleep_with_jitter(START_DELAY).await;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use deltastore_scheduler::{JobClass, JobContext};
 use derive_new::new;
 use parking_lot::Mutex;
 
@@ -20,6 +21,8 @@ pub(crate) enum WorkerState {
 
 pub(crate) trait Worker: Send + 'static {
     const NAME: &str;
+    /// `Read` for a part of the protocol that requests wait for.
+    const CLASS: JobClass;
     /// Whether the first step follows `wait_for_work`.
     const STARTS_IDLE: bool = false;
 
@@ -77,13 +80,13 @@ impl Workers {
                 }
             }
         };
-        self.executor.spawn_task(async move {
+        self.executor.spawn_task(JobContext::from_class(W::CLASS).run_async(async move {
             tokio::select! {
                 biased;
                 () = end => {}
                 () = steps => {}
             }
-        });
+        }));
     }
 
     fn record_step(&self, name: &'static str, failure: Option<&Failure>) {

@@ -24,9 +24,7 @@ pub use disk::{Disk, DiskFile, EIO};
 pub use host::Host;
 #[cfg(feature = "simulation")]
 pub use memory_disk::{DiskSnapshot, MemoryDisk};
-pub use network::{
-    MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority, RequestHandler,
-};
+pub use network::{MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, RequestHandler};
 pub use system_disk::{SystemDisk, create_private_directory};
 pub use system_host::SystemHost;
 pub use tcp::{TcpNetwork, TransportOptions};

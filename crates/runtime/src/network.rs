@@ -16,17 +16,6 @@ pub struct PeerAddress<'a> {
     pub is_remote: bool,
 }
 
-/// The class of a request and its reply. A later class must not delay an earlier one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    /// Probes, commits and small saves.
-    Interactive,
-    /// Large transfers that a user waits for.
-    Bulk,
-    /// Repair and handoff.
-    Background,
-}
-
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum NetworkError {
     /// The peer has not received the request and never will.
@@ -44,10 +33,13 @@ pub trait Network: Send + Sync + 'static {
     ///
     /// The future reports [progress](crate::progress) while a slow transfer moves, and when the
     /// peer's handler does. Each report shows that the peer is running.
+    ///
+    /// `is_bulk` says that the request or its reply may be large. Such calls delay no others, and
+    /// among them the current `JobContext` decides.
     fn call_peer<'a>(
         &'a self,
         peer: PeerAddress<'a>,
-        priority: Priority,
+        is_bulk: bool,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, NetworkError>>;
 

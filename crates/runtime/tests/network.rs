@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deltastore_runtime::progress::{observe_progress, report_progress};
 use deltastore_runtime::{
-    CertificateAuthority, MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority,
-    RequestHandler, TcpNetwork, TlsIdentity, TransportOptions,
+    CertificateAuthority, MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, RequestHandler,
+    TcpNetwork, TlsIdentity, TransportOptions,
 };
+use deltastore_scheduler::{JobClass, JobContext};
 use futures::future::{BoxFuture, join_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -81,22 +82,21 @@ impl Fixture {
     async fn send_request(
         &self,
         is_remote: bool,
-        priority: Priority,
+        is_bulk: bool,
         request: Bytes,
     ) -> Result<Bytes, NetworkError> {
         self.caller
-            .call_peer(PeerAddress { address: &self.address, is_remote }, priority, request)
+            .call_peer(PeerAddress { address: &self.address, is_remote }, is_bulk, request)
             .await
     }
 
     async fn send_text(&self, text: &'static str) -> Result<Bytes, NetworkError> {
-        self.send_request(false, Priority::Interactive, text.into()).await
+        self.send_request(false, false, text.into()).await
     }
 
     /// Sends `request` to another site, and abandons the call at its first progress.
     async fn abandon_call(&self, request: Bytes) {
-        let (progress, call) =
-            (Notify::new(), pin!(self.send_request(true, Priority::Background, request)));
+        let (progress, call) = (Notify::new(), pin!(self.send_request(true, true, request)));
         tokio::select! {
             _ = observe_progress(call, || progress.notify_one()) => panic!("the call has no progress"),
             () = progress.notified() => {}
@@ -110,8 +110,9 @@ async fn concurrent_calls_get_their_own_replies() {
     let calls = (0..6000usize).map(|index| async move {
         let length = if index % 100 == 0 { index * 500 } else { index % 300 };
         let request = Bytes::from(index.to_le_bytes().repeat(length / 8));
-        let priority = [Priority::Interactive, Priority::Bulk, Priority::Background][index % 3];
-        assert!(fixture.send_request(false, priority, request.clone()).await.unwrap() == request);
+        let class = if index % 3 == 2 { JobClass::Repair } else { JobClass::Save };
+        let call = fixture.send_request(false, index % 3 > 0, request.clone());
+        assert!(JobContext::from_class(class).run_async(call).await.unwrap() == request);
     });
     join_all(calls).await;
     assert_eq!(fixture.caller.get_wan_bytes_sent() + fixture.callee.get_wan_bytes_sent(), 0);
@@ -121,9 +122,9 @@ async fn concurrent_calls_get_their_own_replies() {
 async fn size_limit_is_inclusive() {
     let fixture = Fixture::start(TransportOptions::default()).await;
     let bytes = Bytes::from(vec![7; MESSAGE_BYTES_MAX + 1]);
-    let reply = fixture.send_request(false, Priority::Bulk, bytes.slice(1..)).await;
+    let reply = fixture.send_request(false, true, bytes.slice(1..)).await;
     assert_eq!(reply.unwrap().len(), MESSAGE_BYTES_MAX);
-    let reply = fixture.send_request(false, Priority::Bulk, bytes).await;
+    let reply = fixture.send_request(false, true, bytes).await;
     assert!(matches!(reply, Err(NetworkError::NotSent(_))));
 }
 
@@ -132,7 +133,7 @@ async fn remote_calls_are_counted_and_delayed() {
     let fixture =
         Fixture::start(TransportOptions { emulated_wan_rtt_ms: 60, ..Default::default() }).await;
     let start = Instant::now();
-    fixture.send_request(true, Priority::Bulk, vec![0; 100_000].into()).await.unwrap();
+    fixture.send_request(true, true, vec![0; 100_000].into()).await.unwrap();
     assert!(start.elapsed() >= Duration::from_millis(60));
     for network in [&fixture.caller, &fixture.callee] {
         assert!((100_000..101_000).contains(&network.get_wan_bytes_sent()));
@@ -153,10 +154,10 @@ async fn slow_request_and_reply_report_progress_and_end_when_abandoned() {
     fixture.abandon_call(vec![0; 16 << 20].into()).await;
     fixture.abandon_call("large".into()).await;
     // This echo takes a second in each direction, in which each transfer is cancelled.
-    fixture.send_request(true, Priority::Background, vec![0; 1 << 20].into()).await.unwrap();
+    fixture.send_request(true, true, vec![0; 1 << 20].into()).await.unwrap();
     let count_bytes = || fixture.caller.get_wan_bytes_sent() + fixture.callee.get_wan_bytes_sent();
     let initial_bytes = count_bytes();
-    fixture.send_request(true, Priority::Background, vec![0; 1 << 18].into()).await.unwrap();
+    fixture.send_request(true, true, vec![0; 1 << 18].into()).await.unwrap();
     assert!(count_bytes() - initial_bytes < (2 << 18) + 10_000);
 }
 
@@ -200,7 +201,7 @@ async fn slowly_arriving_frame_is_progress_of_its_call_and_of_those_behind_it() 
         let signals = [Notify::new(), Notify::new()];
         let call = async |length, signal: &Notify| {
             let request = Bytes::from(vec![0; length]);
-            let call = pin!(fixture.send_request(false, Priority::Interactive, request.clone()));
+            let call = pin!(fixture.send_request(false, false, request.clone()));
             assert_eq!(observe_progress(call, || signal.notify_one()).await.unwrap(), request);
         };
         let wait_for_progress = async {
@@ -256,7 +257,7 @@ async fn https_port_as_a_peer_address_is_refused_in_the_handshake() {
     tokio::spawn(async move { drop(acceptor.accept(listener.accept().await.unwrap().0).await) });
     let network = TcpNetwork::new(&identity, TransportOptions::default()).unwrap();
     let peer = PeerAddress { address: &address, is_remote: false };
-    let result = network.call_peer(peer, Priority::Interactive, "request".into()).await;
+    let result = network.call_peer(peer, false, "request".into()).await;
     let Err(NetworkError::NotSent(cause)) = result else { panic!("{result:?}") };
     assert!(cause.contains("NoApplicationProtocol"), "{cause}");
 }

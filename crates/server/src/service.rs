@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use deltastore_cluster::Node;
 use deltastore_model::api::header;
 use deltastore_model::{ErrorCode, FilePath, Name, Result};
+use deltastore_scheduler::{JobClass, JobContext, UserKey};
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, EXPECT};
 use hyper::http::request::Parts;
@@ -191,10 +192,12 @@ impl Service {
         if access.checks_fork() {
             self.check_fork_ids(&parts.headers)?;
         }
+        let class = if access == Access::Save { JobClass::Save } else { JobClass::Read };
+        let context = JobContext::new(class, UserKey::new(principal.get_user()));
         let parameter_offset = route.get_fixed_path().len();
         let service = self.clone();
         let mut call = Call { service, principal, parts, body, permit, parameter_offset };
-        let mut result = handler(&mut call).await;
+        let mut result = context.run_async(handler(&mut call)).await;
         *reply_permit = Some(call.permit);
         if let Ok(response) = &mut result
             && let Some(id) = self.node.get_layout().get_fork_id().filter(|_| access.checks_fork())

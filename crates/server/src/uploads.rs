@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use deltastore_cluster::{Node, SealedUpload, UploadKey, UploadLeases, UploadStatus, UploadStream};
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UPLOAD_OFFSET_MESSAGE, UploadReply};
 use deltastore_model::{ContentHash, Error, ErrorCode, Result};
+use deltastore_scheduler::JobContext;
 use deltastore_store::{Blob, BlobWriter};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -71,7 +72,7 @@ fn create_offset_error(offset: u64, state: UploadReply) -> Error {
 async fn run_to_completion<T: Send + 'static>(
     operation: impl Future<Output = Result<T>> + Send + 'static,
 ) -> Result<T> {
-    tokio::spawn(operation)
+    tokio::spawn(JobContext::get_current().run_async(operation))
         .await
         .map_err(|error| ErrorCode::Unavailable.with_message(error.to_string()))?
 }

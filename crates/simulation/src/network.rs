@@ -9,9 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltastore_model::Name;
 use deltastore_runtime::progress::{PROGRESS_INTERVAL, ProgressRelay, sample_progress};
-use deltastore_runtime::{
-    MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority, RequestHandler,
-};
+use deltastore_runtime::{MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, RequestHandler};
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -309,7 +307,7 @@ impl Network for SimulatedNetwork {
     fn call_peer<'a>(
         &'a self,
         peer: PeerAddress<'a>,
-        _: Priority,
+        _is_bulk: bool,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, NetworkError>> {
         Box::pin(async move {

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ContentHash, Entry, Name, Partition, Result, Version};
-use deltastore_runtime::Priority;
 use deltastore_store::{Catalog, LogPosition};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -40,8 +39,8 @@ impl Request for SearchHashes {
     /// The versions, and the next `start_sequence`.
     type Reply = (Vec<Version>, u64);
 
-    fn get_priority(&self) -> Priority {
-        Priority::Bulk
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Self::Reply> {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use deltastore_model::api::{ChangeExportRequest, LogExport, LogExportRequest};
 use deltastore_model::{ChangeRecord, ErrorCode, Name, Partition, Result, Site, SiteState};
-use deltastore_runtime::Priority;
 use deltastore_runtime::progress::run_until_stalled;
+use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::{Catalog, LogPosition};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -35,8 +35,8 @@ impl Request for ExportLog {
     type Handler = CatalogReader;
     type Reply = (LogExport, Option<LogState>);
 
-    fn get_priority(&self) -> Priority {
-        Priority::Bulk
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -236,9 +236,10 @@ impl CatalogReader {
         };
         let fetch = |peer| {
             let version_ids = version_ids.clone();
-            let request = FetchChanges { version_ids, ancestor_count: 0, is_background: true };
+            let request = FetchChanges { version_ids, ancestor_count: 0 };
             self.rpc.call_peer(&view, &peer, request)
         };
-        Ok(self.rpc.try_in_order(sources, fetch).await?)
+        let export = self.rpc.try_in_order(sources, fetch);
+        Ok(JobContext::from_class(JobClass::Maintenance).run_async(export).await?)
     }
 }

@@ -132,8 +132,7 @@ impl CatalogReader {
         if !roots.unready_partitions.is_empty() {
             return Err(Failure::NotReady);
         }
-        let pull =
-            self.replicator.pull_changes(view, (&peer, &roots), partitions, &[ALL_TIMES_US], false);
+        let pull = self.replicator.pull_changes(view, (&peer, &roots), partitions, &[ALL_TIMES_US]);
         pull.await.map(drop).map_err(Failure::into_read_failure)
     }
 

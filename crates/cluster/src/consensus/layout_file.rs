@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use deltastore_model::Layout;
 use deltastore_runtime::watch;
+use deltastore_scheduler::JobClass;
 use derive_new::new;
 use parking_lot::Mutex;
 
@@ -65,6 +66,7 @@ pub(crate) struct LayoutFileWorker {
 
 impl Worker for LayoutFileWorker {
     const NAME: &str = "layout_file";
+    const CLASS: JobClass = JobClass::Read;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         self.changes.mark_unchanged();

@@ -12,7 +12,7 @@ use deltastore_model::api::{
     CHUNK_BYTES, REPLY_COMPRESSION_LEVEL, Representation, get_chunk_range,
 };
 use deltastore_model::{ContentHash, Result, Version};
-use deltastore_runtime::Priority;
+use deltastore_scheduler::JobContext;
 use deltastore_store::cache::{CacheItem, CacheKey, CachedValue};
 use deltastore_store::{Blob, BlobWriter, ContentStore, DeltaKinds, Encoded, Links, StoreError};
 use futures::future::try_join_all;
@@ -79,8 +79,8 @@ impl Request for ReadChunk {
     type Handler = ContentReader;
     type Reply = Option<Chunk>;
 
-    fn get_priority(&self) -> Priority {
-        if self.name.content.size < BULK_BYTES_MIN { Priority::Interactive } else { Priority::Bulk }
+    fn is_bulk(&self) -> bool {
+        self.name.content.size >= BULK_BYTES_MIN
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -229,7 +229,7 @@ impl ContentReader {
             let export = |store: &ContentStore| store.export_as(key, hash, base.as_slice(), kinds);
             reader.store.access_content((key, hash), export)
         };
-        let compute = self.executor.run_download_job(self, name.content.size, export);
+        let compute = self.executor.run_queued_job(self, name.content.size, export);
         let cache_key = get_encoding_key(name, base, kinds);
         match self.cache.get_downloads().get_encoding(cache_key) {
             Some(encoded) => Ok(encoded),
@@ -247,6 +247,7 @@ impl ContentReader {
         index: u32,
     ) -> Result<Chunk> {
         let name = get_content_name(version)?;
+        JobContext::get_current().raise_size(name.content.size);
         if !expected.is_some_and(Representation::is_content) {
             let mut request =
                 ReadChunk::new(name, Selection::Cheapest(expected.cloned()), index).with_base(base);

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_scheduler::JobClass;
 use derive_new::new;
 
 use super::name::ContentId;
@@ -44,6 +45,7 @@ impl ExpiryWorker {
 
 impl Worker for ExpiryWorker {
     const NAME: &str = "transfer_expiry";
+    const CLASS: JobClass = JobClass::Read;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {

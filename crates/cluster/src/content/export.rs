@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deltastore_delta::Encoding;
 use deltastore_model::{ContentHash, StorageKey};
-use deltastore_runtime::Priority;
+use deltastore_scheduler::JobContext;
 use deltastore_store::cache::CacheItem;
 use deltastore_store::{Blob, ContentStore, Encoded};
 use derive_new::new;
@@ -36,23 +36,18 @@ pub(crate) struct ExportItem {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportContents {
     pub items: Vec<ExportItem>,
-    pub is_background: bool,
 }
 
-fn select_priority(is_background: bool, byte_count: u64) -> Priority {
-    match (is_background, byte_count) {
-        (true, _) => Priority::Background,
-        (false, BULK_BYTES_MIN..) => Priority::Bulk,
-        (false, _) => Priority::Interactive,
-    }
+fn is_bulk_export(byte_count: u64) -> bool {
+    byte_count >= BULK_BYTES_MIN || !JobContext::get_current_class().is_request()
 }
 
 impl Request for ExportContents {
     type Handler = Exporter;
     type Reply = Vec<Outcome<Transfer>>;
 
-    fn get_priority(&self) -> Priority {
-        select_priority(self.is_background, self.get_work_bytes())
+    fn is_bulk(&self) -> bool {
+        is_bulk_export(self.get_work_bytes())
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -71,10 +66,8 @@ impl Request for ExportContents {
             let export = move |exporter: &Exporter| {
                 Vec::from_iter(step_items.iter().map(|item| exporter.export_item(item)))
             };
-            for transfer in exporter
-                .executor
-                .run_content_job(exporter, first.name.content.size, self.is_background, export)
-                .await
+            for transfer in
+                exporter.executor.run_content_job(exporter, first.name.content.size, export).await
             {
                 byte_count += transfer.as_ref().map_or(0, |transfer| transfer.payload.get_length());
                 transfers.push(transfer);
@@ -89,15 +82,14 @@ impl Request for ExportContents {
 pub(crate) struct ExportForSignature {
     pub name: ContentName,
     pub signature: Payload,
-    pub is_background: bool,
 }
 
 impl Request for ExportForSignature {
     type Handler = Exporter;
     type Reply = Payload;
 
-    fn get_priority(&self) -> Priority {
-        select_priority(self.is_background, self.get_work_bytes())
+    fn is_bulk(&self) -> bool {
+        is_bulk_export(self.get_work_bytes())
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -106,7 +98,7 @@ impl Request for ExportForSignature {
 
     async fn serve(self, exporter: &Arc<Exporter>, _: &Arc<View>) -> Outcome<Payload> {
         let (key, hash) = self.name.get_id();
-        let signature = exporter.payloads.pull_payload(self.signature, self.is_background).await?;
+        let signature = exporter.payloads.pull_payload(self.signature).await?;
         let export = move |exporter: &Exporter| {
             let signature = exporter
                 .store
@@ -215,7 +207,7 @@ impl Exporter {
         peer: &Arc<Peer>,
         item: ExportItem,
     ) -> Outcome<Transfer> {
-        let request = ExportContents { items: vec![item], is_background: false };
+        let request = ExportContents { items: vec![item] };
         self.rpc.call_peer(view, peer, request).await?.pop().ok_or(Failure::Absent)?
     }
 }

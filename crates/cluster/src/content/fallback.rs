@@ -97,12 +97,7 @@ impl ContentReader {
         let fallback = &self.fallback;
         let is_copied = copies_chain && self.copy_chain(name).await.is_ok();
         fallback.copied_ids.lock().remove(&name.get_id());
-        let options = FetchOptions {
-            source: None,
-            is_background: false,
-            is_exhaustive: false,
-            accepts_own_copy: true,
-        };
+        let options = FetchOptions { source: None, is_exhaustive: false, accepts_own_copy: true };
         if !is_copied
             && let Err(failure) = fallback.fetcher.fetch_contents(&[name], options).await.remove(0)
         {
@@ -124,7 +119,7 @@ impl ContentReader {
         let (blobs, mut link, mut base) = (self.collect_encodings(first, read).await?, name, None);
         for (hash, blob) in hashes.into_iter().zip(blobs).rev() {
             link.content.hash = hash;
-            self.fallback.holder.insert_encoding(link, base, blob, false).await?;
+            self.fallback.holder.insert_encoding(link, base, blob).await?;
             base = Some(hash);
         }
         Ok(())

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use deltastore_delta::{EncodeOptions, encode_snapshot};
 use deltastore_model::{Name, StorageKey};
 use deltastore_runtime::watch;
+use deltastore_scheduler::JobContext;
 use deltastore_store::ContentStore;
 use derive_new::new;
 use futures::FutureExt;
@@ -94,17 +95,10 @@ impl Drop for InsertGuard {
 pub(crate) struct FetchOptions<'a> {
     /// The node to ask first.
     pub source: Option<&'a Name>,
-    pub is_background: bool,
     /// Whether to go on to every node of every site.
     pub is_exhaustive: bool,
     /// Whether a copy that has arrived meanwhile is enough, although this call has not verified it.
     pub accepts_own_copy: bool,
-}
-
-impl FetchOptions<'_> {
-    fn is_for_reads(&self) -> bool {
-        self.accepts_own_copy && !self.is_background
-    }
 }
 
 /// Fetches contents, and orders the inserts of parents and children.
@@ -135,9 +129,7 @@ impl Fetcher {
             async { self.push_receiver.receive_push(name, &transfer.as_ref()?.payload).await };
         let (_insert, pushed) =
             tokio::join!(biased; self.in_flight.begin_after_parent(name), receive);
-        if matches!(pushed, Some(Pushed::Inserted))
-            || self.holder.verify_own_copy(name, false).await
-        {
+        if matches!(pushed, Some(Pushed::Inserted)) || self.holder.verify_own_copy(name).await {
             return Ok(());
         }
         let has_base = |transfer: &Transfer| {
@@ -149,9 +141,9 @@ impl Fetcher {
             let name = ContentName { parent: name.parent.filter(|_| !is_rewrite), ..name };
             let outcome = match pushed {
                 Some(Pushed::Received(blob)) => {
-                    self.holder.insert_encoding(name, transfer.base, blob, false).await
+                    self.holder.insert_encoding(name, transfer.base, blob).await
                 }
-                _ => self.insert_transfer(name, transfer, false).await,
+                _ => self.insert_transfer(name, transfer).await,
             };
             match outcome {
                 Err(failure) if !matches!(failure, Failure::Full(_)) => {
@@ -160,12 +152,7 @@ impl Fetcher {
                 outcome => return outcome,
             }
         }
-        let options = FetchOptions {
-            source,
-            is_background: false,
-            is_exhaustive: false,
-            accepts_own_copy: false,
-        };
+        let options = FetchOptions { source, is_exhaustive: false, accepts_own_copy: false };
         Box::pin(self.fetch_contents(&[name], options)).await.swap_remove(0)
     }
 
@@ -173,17 +160,13 @@ impl Fetcher {
         self: &Arc<Self>,
         name: ContentName,
         transfer: Transfer,
-        is_background: bool,
     ) -> Outcome<()> {
-        let blob = self.payloads.pull_payload(transfer.payload, is_background).await?;
+        let blob = self.payloads.pull_payload(transfer.payload).await?;
         if !transfer.is_unverified {
-            return self.holder.insert_encoding(name, transfer.base, blob, is_background).await;
+            return self.holder.insert_encoding(name, transfer.base, blob).await;
         }
         let delta = deltastore_store::Encoded { base: transfer.base, blob };
-        self.holder
-            .insert_signature_delta(name, delta, is_background)
-            .await
-            .map_err(convert_unusable_delta)
+        self.holder.insert_signature_delta(name, delta).await.map_err(convert_unusable_delta)
     }
 
     /// Fetches `names`, in which parents precede their children, and returns an outcome for each.
@@ -193,8 +176,9 @@ impl Fetcher {
         names: &[ContentName],
         options: FetchOptions<'_>,
     ) -> Vec<Outcome<()>> {
+        let is_request = JobContext::get_current_class().is_request();
         // Repair would fetch the share of a disk that is about to return.
-        if !self.store.is_intact() || (options.is_background && self.store.needs_recovery()) {
+        if !self.store.is_intact() || (!is_request && self.store.needs_recovery()) {
             return vec![Err(Failure::Restarted); names.len()];
         }
         let view = self.rpc.get_view();
@@ -203,7 +187,7 @@ impl Fetcher {
             sources.entry(name.key).or_insert_with(|| {
                 let mut peers = view.get_peers(options.source);
                 let mut others = view.get_content_sources(name.key, options.is_exhaustive);
-                if options.is_background {
+                if !is_request {
                     // After several nodes were added, the previous owner is no likely holder.
                     others.retain(|peer| peer.is_remote);
                     let all = view.get_content_sources(name.key, true).into_iter();
@@ -212,7 +196,8 @@ impl Fetcher {
                 peers.extend(others.into_iter().filter(|peer| Some(&peer.name) != options.source));
                 peers.retain(|peer| !peer.is_self);
                 // Another site that merely has a free link does not precede the local holders.
-                let is_deferred = |peer: &Peer| peer.is_remote && options.is_for_reads();
+                let is_deferred =
+                    |peer: &Peer| peer.is_remote && options.accepts_own_copy && is_request;
                 peers.sort_by_cached_key(|peer| {
                     (peer.get_health() != Health::Healthy, is_deferred(peer))
                 });
@@ -241,10 +226,10 @@ impl Fetcher {
             for (peer, indexes) in groups.into_values() {
                 let (view, group) = (&view, indexes.iter().map(|&index| names[index]).collect());
                 fetches.push(async move {
-                    let fetch = pin!(self.fetch_from(view, peer, group, options.is_background));
-                    match options.is_background {
-                        true => (indexes, peer.run_background_transfer(fetch).await),
-                        false => (indexes, fetch.await),
+                    let fetch = pin!(self.fetch_from(view, peer, group));
+                    match is_request {
+                        false => (indexes, peer.run_background_transfer(fetch).await),
+                        true => (indexes, fetch.await),
                     }
                 });
             }
@@ -256,18 +241,18 @@ impl Fetcher {
         }
         for (&name, outcome) in names.iter().zip(&mut outcomes) {
             if name.content.size == 0 && matches!(outcome, Err(Failure::Absent)) {
-                *outcome = self.insert_empty_content(name, options.is_background).await;
+                *outcome = self.insert_empty_content(name).await;
             }
         }
         outcomes
     }
 
     /// An empty content needs no source, so its loss at every site leaves nothing pending.
-    async fn insert_empty_content(&self, name: ContentName, is_background: bool) -> Outcome<()> {
+    async fn insert_empty_content(&self, name: ContentName) -> Outcome<()> {
         let mut snapshot = Vec::new();
         encode_snapshot(&Bytes::new(), &EncodeOptions::FAST, &mut snapshot)
             .map_err(|error| Failure::Storage(error.to_string()))?;
-        self.holder.insert_encoding(name, None, snapshot.into(), is_background).await
+        self.holder.insert_encoding(name, None, snapshot.into()).await
     }
 
     /// Returns the outcomes of a prefix of `names`, which ends where `peer` fails.
@@ -276,12 +261,11 @@ impl Fetcher {
         view: &Arc<View>,
         peer: &Arc<Peer>,
         names: Vec<ContentName>,
-        is_background: bool,
     ) -> Vec<Outcome<()>> {
         let request_transfers = |start: usize, earlier_count: usize| {
             let end = names.len().min(start + REQUEST_ITEM_COUNT);
             let items = self.offer_bases(&names[start - earlier_count..start], &names[start..end]);
-            let request = ExportContents { items: items.clone(), is_background };
+            let request = ExportContents { items: items.clone() };
             let (fetcher, call) = (self.clone(), self.rpc.call_peer(view, peer, request));
             async move {
                 let transfers = call.await.unwrap_or_default();
@@ -310,17 +294,15 @@ impl Fetcher {
             for (item, transfer) in items.into_iter().zip(transfers) {
                 let name = item.name;
                 let outcome = match transfer {
-                    Ok(transfer) => self.insert_transfer(item.name, transfer, is_background).await,
+                    Ok(transfer) => self.insert_transfer(item.name, transfer).await,
                     Err(Failure::MissingBase) => self
-                        .fetch_by_signature(view, peer, item, is_background)
+                        .fetch_by_signature(view, peer, item)
                         .await
                         .map_err(convert_unusable_delta),
                     Err(_) => Err(Failure::Absent),
                 };
                 outcomes.push(match outcome {
-                    Err(Failure::MissingBase) => {
-                        self.fetch_snapshot(view, peer, name, is_background).await
-                    }
+                    Err(Failure::MissingBase) => self.fetch_snapshot(view, peer, name).await,
                     outcome => outcome,
                 });
             }
@@ -336,14 +318,12 @@ impl Fetcher {
         view: &Arc<View>,
         peer: &Arc<Peer>,
         name: ContentName,
-        is_background: bool,
     ) -> Outcome<()> {
         let items = vec![ExportItem::new(name, Vec::new(), true)];
-        let mut transfers =
-            self.rpc.call_peer(view, peer, ExportContents { items, is_background }).await?;
+        let mut transfers = self.rpc.call_peer(view, peer, ExportContents { items }).await?;
         let transfer = transfers.pop().ok_or(Failure::Absent)??;
         let _lease = self.payloads.lease_payload(&transfer.payload);
-        self.insert_transfer(name, transfer, is_background).await
+        self.insert_transfer(name, transfer).await
     }
 
     /// Chooses the bases to offer for each of `names`, counting on `arriving` and the earlier ones.
@@ -383,7 +363,6 @@ impl Fetcher {
         view: &Arc<View>,
         peer: &Arc<Peer>,
         item: ExportItem,
-        is_background: bool,
     ) -> Outcome<()> {
         let (name, base) = (item.name, *item.bases.first().ok_or(Failure::MissingBase)?);
         let content = deltastore_model::Content { hash: base, ..name.content };
@@ -391,11 +370,11 @@ impl Fetcher {
         let signature =
             self.exporter.publish_signature(base_name, ContentStore::get_node_signature).await?;
         let _signature_lease = self.payloads.lease_payload(&signature);
-        let request = ExportForSignature { name, signature, is_background };
+        let request = ExportForSignature { name, signature };
         let payload = self.rpc.call_peer(view, peer, request).await?;
-        let blob = self.payloads.take_payload(payload, is_background).await?;
+        let blob = self.payloads.take_payload(payload).await?;
         let delta = deltastore_store::Encoded { base: Some(base), blob };
-        self.holder.insert_signature_delta(name, delta, is_background).await
+        self.holder.insert_signature_delta(name, delta).await
     }
 
     /// Reserves the insert of `id` for the caller, unless one is in flight.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use deltastore_model::{Content, ContentHash, Entry, Site, StorageKey, Version};
+use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::{Blob, ContentInput, ContentStore, Encoded, InsertRequest, Inserted};
 use derive_new::new;
 use futures::future::join_all;
@@ -73,6 +74,10 @@ impl Request for PreloadBase {
 
     async fn serve(self, holder: &Arc<Holder>, _: &Arc<View>) -> Outcome<()> {
         let (Self { key, base: Content { hash, size }, user }, holder) = (self, holder.clone());
+        let context = match user {
+            Some(_) => JobContext::from_class(JobClass::Repair),
+            None => JobContext::get_current(),
+        };
         let Some(guard) = holder.preloads.begin_preload((key, hash), user) else { return Ok(()) };
         holder.executor.clone().spawn_task(async move {
             let preload = move |holder: &Holder| {
@@ -80,7 +85,7 @@ impl Request for PreloadBase {
                     holder.store.access_content((key, hash), |store| store.prepare_base(key, hash));
                 drop(guard);
             };
-            holder.executor.run_content_job(&holder, size, true, preload).await;
+            context.run_async(holder.executor.run_content_job(&holder, size, preload)).await;
         });
         Ok(())
     }
@@ -230,14 +235,10 @@ impl Holder {
     }
 
     /// Returns whether this node has `name` and can rebuild it from disk.
-    pub(crate) async fn verify_own_copy(
-        self: &Arc<Self>,
-        name: ContentName,
-        is_background: bool,
-    ) -> bool {
+    pub(crate) async fn verify_own_copy(self: &Arc<Self>, name: ContentName) -> bool {
         let verify = move |holder: &Holder| holder.verify_content(name.get_id());
         self.has_content(name.get_id())
-            && self.executor.run_content_job(self, name.content.size, is_background, verify).await
+            && self.executor.run_content_job(self, name.content.size, verify).await
     }
 
     /// Like `verify_own_copy`, for many small contents in one job.
@@ -257,15 +258,8 @@ impl Holder {
         name: ContentName,
         base: Option<ContentHash>,
         blob: Blob,
-        is_background: bool,
     ) -> Outcome<()> {
-        self.run_insert(
-            name,
-            Encoded { base, blob },
-            is_background,
-            ContentStore::insert_replicated,
-        )
-        .await
+        self.run_insert(name, Encoded { base, blob }, ContentStore::insert_replicated).await
     }
 
     /// Inserts a delta whose sender had only the signature of the base. Like a client's, it is
@@ -274,16 +268,14 @@ impl Holder {
         self: &Arc<Self>,
         name: ContentName,
         delta: Encoded,
-        is_background: bool,
     ) -> Outcome<()> {
-        self.run_insert(name, delta, is_background, ContentStore::insert).await
+        self.run_insert(name, delta, ContentStore::insert).await
     }
 
     async fn run_insert(
         self: &Arc<Self>,
         name: ContentName,
         encoded: Encoded,
-        is_background: bool,
         insert: fn(&ContentStore, InsertRequest) -> deltastore_store::Result<Inserted>,
     ) -> Outcome<()> {
         let request = InsertRequest {
@@ -293,7 +285,7 @@ impl Holder {
             input: ContentInput::Encoded(encoded),
         };
         let insert = move |holder: &Holder| holder.store.insert_content(request, insert);
-        match self.executor.run_content_job(self, name.content.size, is_background, insert).await {
+        match self.executor.run_content_job(self, name.content.size, insert).await {
             // The user's request is valid; the sending node's copy is not.
             Err(Failure::Refused(error)) => Err(Failure::Storage(error.message)),
             outcome => outcome.map(drop),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_model::{ContentHash, Name, StorageKey};
-use deltastore_runtime::{Priority, watch};
+use deltastore_runtime::watch;
 use deltastore_store::{Blob, StoreError};
 use derive_new::new;
 use futures::FutureExt;
@@ -104,15 +104,14 @@ impl Drop for PayloadLease {
 pub(crate) struct ReadPayload {
     handle: u64,
     offset: u64,
-    is_background: bool,
 }
 
 impl Request for ReadPayload {
     type Handler = Payloads;
     type Reply = Bytes;
 
-    fn get_priority(&self) -> Priority {
-        if self.is_background { Priority::Background } else { Priority::Bulk }
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -221,30 +220,22 @@ impl Payloads {
     }
 
     /// Returns the bytes of `payload` as a blob of this node.
-    pub(crate) async fn pull_payload(
-        self: &Arc<Self>,
-        payload: Payload,
-        is_background: bool,
-    ) -> Outcome<Blob> {
+    pub(crate) async fn pull_payload(self: &Arc<Self>, payload: Payload) -> Outcome<Blob> {
         match payload {
             Payload::Inline(bytes) => Ok(bytes.into()),
             Payload::Published { node, handle, .. } if node == self.rpc.name => {
                 self.find_published_blob(handle)
             }
             Payload::Published { node, handle, length, .. } => {
-                Box::pin(self.pull_chunks(node, handle, length, is_background)).await
+                Box::pin(self.pull_chunks(node, handle, length)).await
             }
         }
     }
 
     /// Like `pull_payload`, for a payload that no other node will use.
-    pub(crate) async fn take_payload(
-        self: &Arc<Self>,
-        payload: Payload,
-        is_background: bool,
-    ) -> Outcome<Blob> {
+    pub(crate) async fn take_payload(self: &Arc<Self>, payload: Payload) -> Outcome<Blob> {
         let _lease = self.lease_payload(&payload);
-        self.pull_payload(payload, is_background).await
+        self.pull_payload(payload).await
     }
 
     /// Returns the chunks of a payload of node `name`, in order.
@@ -253,7 +244,6 @@ impl Payloads {
         name: &Name,
         handle: u64,
         length: u64,
-        is_background: bool,
     ) -> Outcome<impl Stream<Item = Outcome<Bytes>>> {
         let view = self.rpc.get_view();
         let peer = view.find_peer(name).ok_or(Failure::Absent)?;
@@ -262,7 +252,7 @@ impl Payloads {
             let deadline =
                 Instant::now() + 2 * compute_transfer_timeout(CHUNK_BYTES * CHUNK_WINDOW as u64);
             let read_chunk = move |_| {
-                let request = ReadPayload { handle, offset, is_background };
+                let request = ReadPayload { handle, offset };
                 payloads.rpc.call_peer(&view, &peer, request).map(|outcome| match outcome {
                     // A released payload never returns, so the call is not repeated.
                     Err(Failure::Absent) => Ok(None),
@@ -277,14 +267,8 @@ impl Payloads {
         Ok(stream::iter(offsets).map(pull_chunk).buffered(CHUNK_WINDOW))
     }
 
-    async fn pull_chunks(
-        self: &Arc<Self>,
-        name: Name,
-        handle: u64,
-        length: u64,
-        is_background: bool,
-    ) -> Outcome<Blob> {
-        let mut chunks = self.stream_chunks(&name, handle, length, is_background)?;
+    async fn pull_chunks(self: &Arc<Self>, name: Name, handle: u64, length: u64) -> Outcome<Blob> {
+        let mut chunks = self.stream_chunks(&name, handle, length)?;
         let mut writer = self.store.create_blob_writer(length);
         while let Some(chunk) = chunks.next().await {
             let chunk = chunk?;

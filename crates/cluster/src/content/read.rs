@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltastore_delta::{PART_BYTES, PartHasher, hash_part};
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
+use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::Blob;
 use deltastore_store::cache::{CacheItem, CachedValue, ContentCache};
 use derive_new::new;
@@ -88,6 +89,7 @@ impl ContentReader {
     ) -> Result<ContentStream> {
         let name = get_content_name(version)?;
         let size = name.content.size;
+        JobContext::get_current().raise_size(range.end.min(size).saturating_sub(range.start));
         let last_index = range.end.min(size).saturating_sub(1) / PART_BYTES;
         let first_index = (range.start / PART_BYTES).min(last_index);
         let is_partial =
@@ -97,12 +99,12 @@ impl ContentReader {
             let bytes = slice_part(bytes, first_index, &range);
             return Ok(ContentStream { depth, parts: stream::iter([Ok(bytes)]).boxed() });
         }
-        let reader = self.clone();
+        // The stream is polled after the request's handler has returned.
+        let (reader, context) = (self.clone(), JobContext::get_current());
         let read_part = move |index| {
             let part_reader = reader.clone();
-            reader
-                .executor
-                .run_parallel(async move { part_reader.read_part(name, index, is_partial).await })
+            let read = async move { part_reader.read_part(name, index, is_partial).await };
+            reader.executor.run_parallel(context.clone().run_async(read))
         };
         let mut rest = stream::iter(first_index..=last_index).map(read_part).buffered(PART_WINDOW);
         let first = rest.next().await.expect("the range has two parts")?;
@@ -211,9 +213,11 @@ impl ContentReader {
         let name = get_content_name(version)?;
         let compute = |view, peer| async move {
             self.payloads
-                .take_payload(self.rpc.call_peer(&view, &peer, GetSignature(name)).await?, false)
+                .take_payload(self.rpc.call_peer(&view, &peer, GetSignature(name)).await?)
                 .await
         };
-        Ok(self.try_content_sources(name, name.content.size, compute).await?)
+        // It is the first step of a save.
+        let context = JobContext::new(JobClass::Save, JobContext::get_current().user);
+        Ok(context.run_async(self.try_content_sources(name, name.content.size, compute)).await?)
     }
 }

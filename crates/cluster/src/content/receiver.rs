@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltastore_delta::Encoding;
 use deltastore_model::{Content, ContentHash};
-use deltastore_runtime::{Priority, watch};
+use deltastore_runtime::watch;
 use deltastore_store::{Blob, ContentStore, IncomingEncoding, IncomingRebuild};
 use derive_new::new;
 use serde::{Deserialize, Serialize};
@@ -97,14 +97,10 @@ impl Request for PushChunk {
     type Reply = u64;
     const IS_EPOCH_NEUTRAL: bool = true;
 
-    fn get_priority(&self) -> Priority {
+    fn is_bulk(&self) -> bool {
         let is_delta =
             self.plan.base.is_some() && self.plan.upload.is_none_or(|upload| !upload.is_raw);
-        if is_delta && self.offset < INTERACTIVE_SAVE_BYTES_MAX {
-            Priority::Interactive
-        } else {
-            Priority::Bulk
-        }
+        !is_delta || self.offset >= INTERACTIVE_SAVE_BYTES_MAX
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -333,7 +329,7 @@ impl PushReceiver {
     ) -> PushState {
         let insert = async {
             let incarnation = self.holder.begin_acknowledgement()?.incarnation;
-            self.holder.insert_encoding(name, name.parent, received.blob.clone(), false).await?;
+            self.holder.insert_encoding(name, name.parent, received.blob.clone()).await?;
             self.holder.schedule_handoff(name.key);
             Outcome::Ok(PushState::Inserted { id: name.get_id(), incarnation })
         };

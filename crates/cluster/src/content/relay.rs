@@ -6,7 +6,6 @@ use std::sync::{Arc, OnceLock, Weak};
 use bytes::Bytes;
 use deltastore_model::api::{MISSING_UPLOAD_MESSAGE, UploadReply};
 use deltastore_model::{ContentHash, ErrorCode, Name, Result};
-use deltastore_runtime::Priority;
 use deltastore_store::Blob;
 use derive_new::new;
 use futures::future::BoxFuture;
@@ -78,11 +77,8 @@ impl Request for RelayUpload {
     /// After `Seal`, with the bytes and the payload of their stream.
     type Reply = (UploadStatus, Option<(Payload, Option<Payload>)>);
 
-    fn get_priority(&self) -> Priority {
-        match self.2 {
-            UploadOperation::Append { .. } | UploadOperation::Seal => Priority::Bulk,
-            _ => Priority::Interactive,
-        }
+    fn is_bulk(&self) -> bool {
+        matches!(self.2, UploadOperation::Append { .. } | UploadOperation::Seal)
     }
 
     async fn serve(self, relay: &Arc<UploadRelay>, _: &Arc<View>) -> Outcome<Self::Reply> {
@@ -159,7 +155,7 @@ impl UploadRelay {
             let lease = self.payloads.lease_payload(&pushed);
             UploadStream::from_finished(pushed, lease)
         });
-        let blob = self.payloads.take_payload(payload, false).await?;
+        let blob = self.payloads.take_payload(payload).await?;
         Ok((reply, Some(SealedUpload { blob, stream, leases: None })))
     }
 }

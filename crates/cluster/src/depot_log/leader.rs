@@ -447,7 +447,7 @@ impl DepotLog {
         let progress = Arc::<ProgressRelay>::default();
         leaderships.insert(partition, Leadership::Running(sender, progress.clone()));
         let leader_progress = progress.clone();
-        self.executor.spawn_task(async move {
+        self.executor.spawn_shared_task(async move {
             let lead = async {
                 Leader::run_rounds(log.create_leader_context(partition)?, &mut queue).await
             };

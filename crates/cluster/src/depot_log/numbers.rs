@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ChangeNumber, ClosedTimes, ErrorCode, NumberQuery, NumberedChange, Result};
-use deltastore_runtime::Priority;
 use deltastore_store::Catalog;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -42,8 +41,8 @@ impl Request for FindNumber {
     type Reply = Option<NumberedChange>;
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
-        if self.after.is_some() { Priority::Background } else { Priority::Interactive }
+    fn is_long_poll(&self) -> bool {
+        self.after.is_some()
     }
 
     async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<Self::Reply> {

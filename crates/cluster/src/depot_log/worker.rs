@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use deltastore_model::{ChangeId, Partition};
+use deltastore_scheduler::JobClass;
 use derive_new::new;
 use tokio::time::{Instant, sleep};
 
@@ -113,6 +114,7 @@ impl DepotLog {
 
 impl Worker for NumberingWorker {
     const NAME: &str = "numbering";
+    const CLASS: JobClass = JobClass::Read;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let (log, view) = (&self.log, self.log.rpc.get_view());

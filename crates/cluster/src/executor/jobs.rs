@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use deltastore_runtime::Host;
 use deltastore_runtime::progress::ProgressRelay;
+use deltastore_scheduler::{JobClass, JobContext};
 use derive_new::new;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
-use super::job_queue::{JobOrigin, JobQueues, SaveStep, run_with_permit};
+use super::job_queue::{JobQueues, SaveStep, run_with_permit};
 use super::throttle::{DutyCycle, THROTTLED_BYTES_MAX, Throttle, run_yielding};
 
 /// The largest content that a store operation handles on an async thread.
@@ -60,12 +61,20 @@ impl Executor {
         self.host.has_threads()
     }
 
+    /// Starts `job` in the current context.
     pub fn spawn_blocking(&self, job: impl FnOnce() + Send + 'static) {
-        self.host.spawn_blocking(Box::new(job));
+        let context = JobContext::get_current();
+        self.host.spawn_blocking(Box::new(|| context.run_sync(job)));
     }
 
+    /// Starts `task` in the current context.
     pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.host.spawn_task(Box::pin(task));
+        self.host.spawn_task(Box::pin(JobContext::get_current().run_async(task)));
+    }
+
+    /// Starts a `task` that serves other requests too, and so must not inherit the caller's deadline.
+    pub(crate) fn spawn_shared_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.host.spawn_task(Box::pin(JobContext::from_class(JobClass::Read).run_async(task)));
     }
 
     /// Starts `task` now, in parallel with the caller. The result reports the progress of `task`,
@@ -149,77 +158,46 @@ impl Executor {
         size <= SHORT_CONTENT_BYTES && !self.has_content_disks.load(Ordering::Relaxed)
     }
 
-    /// Runs a store operation for a user that passes over a whole content of `size`.
+    /// Runs a store operation that passes over a whole content of `size`.
     pub async fn run_queued_job<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,
         size: u64,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        self.run_after_queue(target, (JobOrigin::User, size), job).await
-    }
-
-    /// Like `run_queued_job`, for an encoding that a user downloads.
-    pub async fn run_download_job<C: Send + Sync + 'static, T: Send + 'static>(
-        &self,
-        target: &Arc<C>,
-        size: u64,
-        job: impl FnOnce(&C) -> T + Send + 'static,
-    ) -> T {
-        self.run_after_queue(target, (JobOrigin::Download, size), job).await
-    }
-
-    /// Like `run_queued_job`, for a verification that a user has requested.
-    pub async fn run_verification_job<C: Send + Sync + 'static, T: Send + 'static>(
-        &self,
-        target: &Arc<C>,
-        size: u64,
-        job: impl FnOnce(&C) -> T + Send + 'static,
-    ) -> T {
-        self.run_after_queue(target, (JobOrigin::Verification, size), job).await
-    }
-
-    async fn run_after_queue<C: Send + Sync + 'static, T: Send + 'static>(
-        &self,
-        target: &Arc<C>,
-        (origin, size): (JobOrigin, u64),
-        job: impl FnOnce(&C) -> T + Send + 'static,
-    ) -> T {
-        let permit = self.job_queues.acquire_permit(origin, size).await;
+        let context = JobContext::get_current();
+        context.raise_size(size);
+        let permit = self.job_queues.acquire_permit(context, size).await;
         // A job outlives a cancelled request, so it holds the permit itself.
         let run = move |target: &C| run_with_permit(permit, || job(target));
         self.run_job(target, self.is_short_content(size), run).await
     }
 
-    /// Runs a store operation on a content of `size`. One of repair or handoff, as sender or
-    /// receiver, gives way to requests.
+    /// Like `run_queued_job`, but repair of a small content gives way to requests.
     pub async fn run_content_job<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,
         size: u64,
-        is_background: bool,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        if is_background && size <= THROTTLED_BYTES_MAX {
-            self.run_repair_step(target, &self.throttle.content, job).await
+        if JobContext::get_current_class().is_request() || size > THROTTLED_BYTES_MAX {
+            self.run_queued_job(target, size, job).await
         } else {
-            let origin = if is_background { JobOrigin::Repair } else { JobOrigin::Replication };
-            self.run_after_queue(target, (origin, size), job).await
+            self.run_repair_step(target, &self.throttle.content, job).await
         }
     }
 
-    /// Runs about a millisecond of index lookups or catalog updates. With `is_background`, it
-    /// gives way to requests.
+    /// Runs about a millisecond of index lookups or catalog updates. Those of repair give way to
+    /// requests.
     pub async fn run_index_job<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,
-        is_background: bool,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        if is_background {
-            self.run_repair_step(target, &self.throttle.catalog, job).await
-        } else {
+        if JobContext::get_current_class().is_request() {
             self.run_job(target, false, job).await
+        } else {
+            self.run_repair_step(target, &self.throttle.catalog, job).await
         }
     }
 
@@ -228,7 +206,6 @@ impl Executor {
         &self,
         target: &Arc<C>,
         items: Vec<T>,
-        is_background: bool,
         is_selected: fn(&C, &T) -> Result<bool, E>,
     ) -> Result<Vec<T>, E> {
         let is_short = items.len() <= SHORT_LOOKUP_COUNT;
@@ -242,7 +219,7 @@ impl Executor {
             };
             selected.extend(match is_short {
                 true => filter(target)?,
-                false => self.run_index_job(target, is_background, filter).await?,
+                false => self.run_index_job(target, filter).await?,
             });
         }
         Ok(selected)

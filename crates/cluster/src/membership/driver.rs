@@ -10,6 +10,7 @@ use deltastore_model::{
     ErrorCode, Layout, Name, NodeState, Partition, Result, Site, SiteState, StorageKey,
 };
 use deltastore_runtime::watch;
+use deltastore_scheduler::JobClass;
 use deltastore_store::Catalog;
 use derive_new::new;
 use futures::future::{join_all, try_join_all};
@@ -458,6 +459,7 @@ pub(crate) struct MembershipWorker {
 
 impl Worker for MembershipWorker {
     const NAME: &str = "membership";
+    const CLASS: JobClass = JobClass::Read;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         self.changes.mark_unchanged();

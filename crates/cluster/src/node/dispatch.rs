@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_runtime::RequestHandler;
+use deltastore_scheduler::JobContext;
 use futures::future::BoxFuture;
 
 use super::Node;
@@ -58,9 +59,9 @@ macro_rules! define_request_kinds {
                     $($kind => $request::IS_EPOCH_NEUTRAL,)*
                     _ => false,
                 };
-                let (kind, body, view) = self.rpc.accept_request(message, is_epoch_neutral)?;
+                let (kind, context, body, view) = self.rpc.accept_request(message, is_epoch_neutral)?;
                 match kind {
-                    $($kind => serve_request::<$request>(body, &self.$field, view),)*
+                    $($kind => serve_request::<$request>(body, &self.$field, view, context),)*
                     _ => Err(Failure::Malformed(format!("request kind={kind} is unknown"))),
                 }
             }
@@ -147,9 +148,13 @@ fn serve_request<R: Request>(
     body: &[u8],
     handler: &Arc<R::Handler>,
     view: Arc<View>,
+    context: JobContext,
 ) -> Outcome<BoxFuture<'static, Bytes>> {
     let (request, handler) = (decode_value::<R>(body)?, handler.clone());
-    Ok(Box::pin(async move { encode_value(&request.serve(&handler, &view).await).into() }))
+    Ok(Box::pin(
+        context
+            .run_async(async move { encode_value(&request.serve(&handler, &view).await).into() }),
+    ))
 }
 
 impl RequestHandler for Node {

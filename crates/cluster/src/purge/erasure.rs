@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ContentHash, StorageKey};
+use deltastore_scheduler::JobClass;
 use deltastore_store::ContentStore;
 use derive_new::new;
 use futures::future::join_all;
@@ -124,6 +125,7 @@ pub(crate) struct ErasureWorker {
 
 impl Worker for ErasureWorker {
     const NAME: &str = "erasure";
+    const CLASS: JobClass = JobClass::Repair;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {

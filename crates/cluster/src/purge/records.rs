@@ -14,6 +14,7 @@ use deltastore_model::api::{
 use deltastore_model::{
     ChangeHeader, ChangeId, ErrorCode, FilePath, IdempotencyKey, NumberQuery, Result, Version,
 };
+use deltastore_scheduler::JobClass;
 use derive_new::new;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -188,6 +189,7 @@ impl PurgeLoader {
 
 impl Worker for PurgeLoader {
     const NAME: &str = "purge_records";
+    const CLASS: JobClass = JobClass::Read;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let view = self.rpc.get_view();

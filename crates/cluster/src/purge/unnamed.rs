@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::StorageKey;
+use deltastore_scheduler::JobClass;
 use deltastore_store::ContentStatistics;
 use derive_new::new;
 use parking_lot::Mutex;
@@ -115,7 +116,7 @@ impl UnnamedContents {
         while let Some(start) = next {
             let (view, filter) = (view.clone(), filter.clone());
             let measure = move |unnamed: &Self| unnamed.measure_keys(&view, &filter, start);
-            let step = self.executor.run_index_job(self, true, measure).await?;
+            let step = self.executor.run_index_job(self, measure).await?;
             (total_bytes, next) = (total_bytes + step.0, step.1);
         }
         Ok(total_bytes)
@@ -132,6 +133,7 @@ pub(crate) struct UnnamedWorker {
 
 impl Worker for UnnamedWorker {
     const NAME: &str = "unnamed_contents";
+    const CLASS: JobClass = JobClass::Repair;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use deltastore_scheduler::JobClass;
 use deltastore_store::ContentStore;
 use derive_new::new;
 use tokio::time::{Instant, sleep};
@@ -118,6 +119,7 @@ pub(crate) struct DamageWorker {
 
 impl Worker for DamageWorker {
     const NAME: &str = "damage";
+    const CLASS: JobClass = JobClass::Repair;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
@@ -155,6 +157,7 @@ pub(crate) struct FetchReviewWorker {
 
 impl Worker for FetchReviewWorker {
     const NAME: &str = "fetch_review";
+    const CLASS: JobClass = JobClass::Repair;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {

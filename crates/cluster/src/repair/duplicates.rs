@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ContentHash, StorageKey};
+use deltastore_scheduler::JobClass;
 use deltastore_store::{ContentInfo, ContentInput, ContentStore, InsertRequest};
 use derive_new::new;
 
@@ -161,6 +162,7 @@ impl DuplicateWorker {
 
 impl Worker for DuplicateWorker {
     const NAME: &str = "duplicates";
+    const CLASS: JobClass = JobClass::Repair;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
@@ -176,7 +178,7 @@ impl Worker for DuplicateWorker {
             |key: &StorageKey| *key != StorageKey::default() || self.missing.get_length() == 0;
         let Some(start) = self.next_key.filter(is_due) else { return Ok(WorkerState::Idle) };
         let find = move |store: &ContentDisks| find_shared_keys(store, start);
-        let (shared_keys, next_key) = self.executor.run_index_job(&self.store, true, find).await?;
+        let (shared_keys, next_key) = self.executor.run_index_job(&self.store, find).await?;
         for key in shared_keys {
             self.remove_duplicates(key, incarnation).await;
         }

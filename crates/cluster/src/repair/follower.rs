@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{Name, SiteState};
+use deltastore_scheduler::JobClass;
 use deltastore_store::{ContentReference, LogPosition};
 use derive_new::new;
 use parking_lot::Mutex;
@@ -176,7 +177,7 @@ impl Follower {
                 Outcome::Ok(!follower.holder.has_content((reference.key, reference.content.hash)))
             };
             for reference in
-                self.executor.filter_in_steps(self, scanned.references, true, is_missing).await?
+                self.executor.filter_in_steps(self, scanned.references, is_missing).await?
             {
                 let name =
                     ContentName { key: reference.key, content: reference.content, parent: None };
@@ -238,6 +239,7 @@ pub(crate) struct FollowerWorker {
 
 impl Worker for FollowerWorker {
     const NAME: &str = "follower";
+    const CLASS: JobClass = JobClass::Repair;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let Self { follower, progress } = self;

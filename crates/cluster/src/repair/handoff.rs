@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{Name, SiteState, StorageKey};
-use deltastore_runtime::Priority;
+use deltastore_scheduler::JobClass;
 use deltastore_store::ContentStore;
 use derive_new::new;
 use futures::stream::{self, StreamExt};
@@ -39,8 +39,8 @@ impl Request for AcceptHandoff {
     type Reply = ();
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Background
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -55,13 +55,12 @@ impl Request for AcceptHandoff {
             let has_tombstone =
                 |store: &ContentStore| store.has_tombstone(name.key, name.content.hash);
             let is_purged = handoff.store.access_content(name.get_id(), has_tombstone)?;
-            if !is_purged && !handoff.holder.verify_own_copy(name, true).await {
+            if !is_purged && !handoff.holder.verify_own_copy(name).await {
                 needed.push(name);
             }
         }
         let options = FetchOptions {
             source: Some(&self.source),
-            is_background: true,
             is_exhaustive: false,
             accepts_own_copy: false,
         };
@@ -222,6 +221,7 @@ pub(crate) struct HandoffWorker {
 
 impl Worker for HandoffWorker {
     const NAME: &str = "handoff";
+    const CLASS: JobClass = JobClass::Repair;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         self.handoff.hand_off_slots().await;

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{Content, ContentHash, Name, StorageKey};
-use deltastore_runtime::Priority;
 use derive_new::new;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -56,12 +55,8 @@ impl Request for CompareSlots {
     const IS_EPOCH_BOUND: bool = true;
 
     /// The digests of a large site are few, and would not be worth a connection of their own.
-    fn get_priority(&self) -> Priority {
-        if self.digests.len() > SELECTION_SLOT_COUNT_MAX {
-            Priority::Background
-        } else {
-            Priority::Interactive
-        }
+    fn is_bulk(&self) -> bool {
+        self.digests.len() > SELECTION_SLOT_COUNT_MAX
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -104,8 +99,8 @@ impl Request for CompareInventory {
     type Reply = InventoryPage;
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Background
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     fn get_work_bytes(&self) -> u64 {

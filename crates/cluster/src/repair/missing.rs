@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use deltastore_model::{ContentHash, StorageKey, VersionId};
+use deltastore_scheduler::JobClass;
 use deltastore_store::DamagedBase;
 use derive_new::new;
 use parking_lot::Mutex;
@@ -298,7 +299,7 @@ impl ContentRepair {
             let id = item.name.get_id();
             Outcome::Ok(!repair.holder.has_content(id) && !repair.is_purged(id)?)
         };
-        let Ok(absent) = self.executor.filter_in_steps(self, batch, true, is_absent).await else {
+        let Ok(absent) = self.executor.filter_in_steps(self, batch, is_absent).await else {
             return Vec::new();
         };
         let (mut needed, mut foreign, mut guards) = (Vec::new(), Vec::new(), Vec::new());
@@ -343,12 +344,7 @@ impl ContentRepair {
         guards.retain(|guard| !deferred_keys.contains(&guard.get_key()));
         let names: Vec<_> = needed.iter().map(add_parent).collect();
         let is_exhaustive = needed.iter().any(|(_, item)| item.failure_count > 0);
-        let options = FetchOptions {
-            source: None,
-            is_background: true,
-            is_exhaustive,
-            accepts_own_copy: true,
-        };
+        let options = FetchOptions { source: None, is_exhaustive, accepts_own_copy: true };
         for ((number, item), outcome) in
             needed.iter().zip(self.fetcher.fetch_contents(&names, options).await)
         {
@@ -381,6 +377,7 @@ pub(crate) struct RepairWorker {
 
 impl Worker for RepairWorker {
     const NAME: &str = "content_repair";
+    const CLASS: JobClass = JobClass::Repair;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let queue = &self.repair.missing.queue;

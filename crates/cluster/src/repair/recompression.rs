@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_scheduler::JobClass;
 use deltastore_store::ContentStore;
 use derive_new::new;
 use tokio::time::{Instant, sleep};
@@ -40,6 +41,7 @@ pub(crate) struct RecompressionWorker {
 
 impl Worker for RecompressionWorker {
     const NAME: &str = "recompression";
+    const CLASS: JobClass = JobClass::Maintenance;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {

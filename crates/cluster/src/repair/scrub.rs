@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use deltastore_scheduler::JobClass;
 use deltastore_store::{Catalog, ContentStore, ScrubCursor};
 use derive_new::new;
 use tokio::time::{Instant, sleep};
@@ -173,6 +174,7 @@ impl ScrubWorker {
 
 impl Worker for ScrubWorker {
     const NAME: &str = "scrub";
+    const CLASS: JobClass = JobClass::Maintenance;
     const STARTS_IDLE: bool = true;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::sync::Arc;
 
 use deltastore_model::{ChangeId, ChangeRecord, Layout, Partition, Stamp, VersionId};
-use deltastore_runtime::{MESSAGE_BYTES_MAX, Priority};
+use deltastore_runtime::MESSAGE_BYTES_MAX;
+use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::Applied;
 use serde::{Deserialize, Serialize};
 
@@ -26,20 +27,20 @@ const THROTTLED_STEP_LENGTH: usize = 64;
 pub(crate) struct FetchChanges {
     pub version_ids: Vec<VersionId>,
     pub ancestor_count: usize,
-    pub is_background: bool,
 }
 
 impl Request for FetchChanges {
     type Handler = Replicator;
     type Reply = Vec<ChangeRecord>;
 
-    fn get_priority(&self) -> Priority {
-        if self.is_background { Priority::Background } else { Priority::Interactive }
+    /// Catch-up transfers many changes, and a request few.
+    fn is_bulk(&self) -> bool {
+        !JobContext::get_current_class().is_request()
     }
 
-    /// A background request waits for the throttle.
+    /// A bulk request waits for the throttle.
     fn get_work_bytes(&self) -> u64 {
-        if self.is_background { REPLY_BYTES_TARGET as u64 } else { 0 }
+        if self.is_bulk() { REPLY_BYTES_TARGET as u64 } else { 0 }
     }
 
     async fn serve(
@@ -49,9 +50,7 @@ impl Request for FetchChanges {
     ) -> Outcome<Vec<ChangeRecord>> {
         replicator
             .executor
-            .run_index_job(replicator, self.is_background, move |replicator| {
-                self.read_changes(replicator)
-            })
+            .run_index_job(replicator, move |replicator| self.read_changes(replicator))
             .await
     }
 }
@@ -156,13 +155,6 @@ impl Orphans {
     }
 }
 
-/// Where missing changes are fetched first, and whether a request waits for them.
-#[derive(Clone, Copy, Default)]
-pub(super) struct PullOptions<'a> {
-    pub source: Option<&'a Arc<Peer>>,
-    pub is_background: bool,
-}
-
 impl Replicator {
     /// Applies `record` if its parents are stored, and has it numbered.
     pub(super) fn apply_change(&self, record: &ChangeRecord) -> Outcome<Applied> {
@@ -204,9 +196,10 @@ impl Replicator {
         ids: Vec<VersionId>,
         source: Option<&Arc<Peer>>,
     ) -> Outcome<()> {
-        let options = PullOptions { source, is_background: false };
-        let pull = || self.pull_versions(view, partition, ids.clone(), options);
-        self.logs.get_replica(partition)?.fetch_lock.run_locked_if_slow(pull).await
+        let pull = || self.pull_versions(view, partition, ids.clone(), source);
+        let locked_pull = self.logs.get_replica(partition)?.fetch_lock.run_locked_if_slow(pull);
+        // Requests wait for the lock, so its holder is never throttled.
+        JobContext::from_class(JobClass::Read).run_async(locked_pull).await
     }
 
     async fn pull_versions(
@@ -214,15 +207,15 @@ impl Replicator {
         view: &Arc<View>,
         partition: Partition,
         mut ids: Vec<VersionId>,
-        options: PullOptions<'_>,
+        source: Option<&Arc<Peer>>,
     ) -> Outcome<()> {
         loop {
-            ids = self.executor.filter_in_steps(self, ids, false, Self::lacks_version).await?;
+            ids = self.executor.filter_in_steps(self, ids, Self::lacks_version).await?;
             if ids.is_empty() {
                 return Ok(());
             }
-            let records = self.fetch_changes(view, partition, ids.clone(), 0, options).await?;
-            self.apply_all_changes(view, Orphans::default(), records, options).await?;
+            let records = self.fetch_changes(view, partition, ids.clone(), 0, source).await?;
+            self.apply_all_changes(view, Orphans::default(), records, source).await?;
         }
     }
 
@@ -236,15 +229,15 @@ impl Replicator {
         view: &Arc<View>,
         mut orphans: Orphans,
         records: Vec<ChangeRecord>,
-        options: PullOptions<'_>,
+        source: Option<&Arc<Peer>>,
     ) -> Outcome<()> {
-        self.apply_or_defer_changes(&mut orphans, records, options).await?;
+        self.apply_or_defer_changes(&mut orphans, records).await?;
         let mut ancestor_count = 0;
         while let Some((partition, ids)) = orphans.list_missing_parents(&view.layout).pop_first() {
             let mut records =
-                self.fetch_changes(view, partition, ids, ancestor_count, options).await?;
+                self.fetch_changes(view, partition, ids, ancestor_count, source).await?;
             records.reverse();
-            self.apply_or_defer_changes(&mut orphans, records, options).await?;
+            self.apply_or_defer_changes(&mut orphans, records).await?;
             // A gap of any length takes a logarithmic number of round trips.
             ancestor_count = (8 * ancestor_count + 8).min(ANCESTOR_COUNT_MAX);
         }
@@ -257,10 +250,10 @@ impl Replicator {
         self: &Arc<Self>,
         orphans: &mut Orphans,
         records: Vec<ChangeRecord>,
-        options: PullOptions<'_>,
     ) -> Outcome<()> {
-        let is_throttled = self.is_pull_throttled(options.is_background);
-        let step_length = if is_throttled { THROTTLED_STEP_LENGTH } else { STEP_LENGTH };
+        let context = self.select_pull_context();
+        let step_length =
+            if context.class.is_request() { STEP_LENGTH } else { THROTTLED_STEP_LENGTH };
         orphans.queue.extend(records);
         while !orphans.queue.is_empty() {
             let mut pending = std::mem::take(orphans);
@@ -274,14 +267,18 @@ impl Replicator {
                 }
                 Outcome::Ok(pending)
             };
-            *orphans = self.executor.run_index_job(self, is_throttled, apply).await?;
+            *orphans = context.clone().run_async(self.executor.run_index_job(self, apply)).await?;
         }
         Ok(())
     }
 
-    /// A replica that is ready for no partition has no commits to delay.
-    pub(super) fn is_pull_throttled(&self, is_background: bool) -> bool {
-        is_background && !self.replica.read_state().ready_partitions.is_empty()
+    /// Returns the context of the local steps of a pull. A replica that is ready for no partition has
+    /// no commits to delay, and requests wait for it.
+    pub(super) fn select_pull_context(&self) -> JobContext {
+        match self.replica.read_state().ready_partitions.is_empty() {
+            true => JobContext::from_class(JobClass::Read),
+            false => JobContext::get_current(),
+        }
     }
 
     pub(super) async fn fetch_changes(
@@ -290,7 +287,7 @@ impl Replicator {
         partition: Partition,
         mut version_ids: Vec<VersionId>,
         ancestor_count: usize,
-        PullOptions { source, is_background }: PullOptions<'_>,
+        source: Option<&Arc<Peer>>,
     ) -> Outcome<Vec<ChangeRecord>> {
         self.catalog.access_store(|catalog| catalog.check_reserve())?;
         version_ids.truncate(FETCH_ID_COUNT_MAX);
@@ -298,7 +295,7 @@ impl Replicator {
         let sources = source.cloned().into_iter().chain(replicas.filter(|peer| !peer.is_self));
         let fetch = |peer| {
             let version_ids = version_ids.clone();
-            let request = FetchChanges { version_ids, ancestor_count, is_background };
+            let request = FetchChanges { version_ids, ancestor_count };
             self.rpc.call_peer(view, &peer, request)
         };
         self.rpc.try_in_order(sources.collect(), fetch).await

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use deltastore_model::Partition;
 use deltastore_runtime::progress::run_until_progress;
+use deltastore_scheduler::JobClass;
 use derive_new::new;
 
 use super::state::Replicator;
@@ -37,7 +38,7 @@ impl Replicator {
         let future_us = now_us.saturating_add(4 * IN_FLIGHT_MARGIN_US)..u64::MAX;
         let position = self.catalog.get_position();
         let time_ranges_us = [past_us, future_us];
-        let pull = self.pull_changes(view, (peer, &roots), &partitions, &time_ranges_us, true);
+        let pull = self.pull_changes(view, (peer, &roots), &partitions, &time_ranges_us);
         run_until_progress(pin!(pull), || partitions.iter().any(has_slow_fetch))
             .await
             .transpose()?;
@@ -63,6 +64,7 @@ pub(crate) struct AntiEntropyWorker {
 
 impl Worker for AntiEntropyWorker {
     const NAME: &str = "anti_entropy";
+    const CLASS: JobClass = JobClass::Repair;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let Replicator { executor, rpc, catalog, .. } = &*self.replicator;

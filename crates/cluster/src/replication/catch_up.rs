@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use deltastore_model::{Name, Partition, Site, SiteState};
 use deltastore_runtime::watch;
+use deltastore_scheduler::JobClass;
 use derive_new::new;
 use futures::future::join_all;
 
@@ -208,6 +209,7 @@ pub(crate) struct CatchUpWorker {
 
 impl Worker for CatchUpWorker {
     const NAME: &str = "catch_up";
+    const CLASS: JobClass = JobClass::Repair;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         self.changes.mark_unchanged();

@@ -157,9 +157,7 @@ impl Replicator {
             }
             let pull = |(&index, partitions): (&usize, &Vec<Partition>)| {
                 let ((peer, roots), partitions) = (&replies[index], partitions.clone());
-                async move {
-                    self.pull_changes(view, (peer, roots), &partitions, &[ALL_TIMES_US], true).await
-                }
+                async move { self.pull_changes(view, (peer, roots), &partitions, &[ALL_TIMES_US]).await }
             };
             let pulls: Vec<_> = groups.iter().map(pull).collect();
             join_all(pulls).await.into_iter().collect::<Outcome<()>>()?;

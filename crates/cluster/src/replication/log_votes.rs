@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::{ClosedTimes, LogHead, Name, Partition};
-use deltastore_runtime::Priority;
 use parking_lot::{MappedMutexGuard, MutexGuard};
 use serde::{Deserialize, Serialize};
 
@@ -78,8 +77,8 @@ impl Request for GetLogState {
     type Reply = LogState;
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Background
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<LogState> {

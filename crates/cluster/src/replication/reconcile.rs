@@ -10,14 +10,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use deltastore_model::{LogHead, Name, Partition};
-use deltastore_runtime::Priority;
+use deltastore_scheduler::JobContext;
 use deltastore_store::{ChangeKey, Summary};
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::ancestry::{FetchChanges, Orphans, PullOptions};
+use super::ancestry::{FetchChanges, Orphans};
 use super::log_votes::LogState;
 use super::state::Replicator;
 use crate::consensus::Acceptor;
@@ -117,7 +117,6 @@ pub(crate) struct CompareRanges {
     ranges: Vec<SummarizedRange>,
     /// That of the previous `Difference` of this pull.
     restamp_count: Option<u64>,
-    is_background: bool,
 }
 
 /// The keys or the non-empty subranges of the ranges that differ.
@@ -143,8 +142,9 @@ impl Request for CompareRanges {
     type Handler = Replicator;
     type Reply = Difference;
 
-    fn get_priority(&self) -> Priority {
-        if self.is_background { Priority::Background } else { Priority::Interactive }
+    /// Catch-up transfers many changes, and a request few.
+    fn is_bulk(&self) -> bool {
+        !JobContext::get_current_class().is_request()
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -166,8 +166,7 @@ impl Request for CompareRanges {
                 }
                 Outcome::Ok((ranges, difference))
             };
-            (ranges, difference) =
-                replicator.executor.run_index_job(replicator, self.is_background, compare).await?;
+            (ranges, difference) = replicator.executor.run_index_job(replicator, compare).await?;
         }
         difference.restamps =
             replicator.catalog.list_restamps(skipped_count).ok_or(Failure::Restarted)?;
@@ -275,7 +274,7 @@ impl Replicator {
         self.rpc.call_peer(view, peer, GetRoots { partitions, digest, catch_up }).await
     }
 
-    /// Applies every change of `partitions` that `peer` holds, in the background. Does not sync.
+    /// Applies every change of `partitions` that `peer` holds. Does not sync.
     pub(super) async fn pull_partitions(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -283,7 +282,7 @@ impl Replicator {
         partitions: &[Partition],
     ) -> Outcome<()> {
         let roots = self.get_roots(view, peer, partitions.to_vec(), None).await?;
-        self.pull_changes(view, (peer, &roots), partitions, &[ALL_TIMES_US], true).await
+        self.pull_changes(view, (peer, &roots), partitions, &[ALL_TIMES_US]).await
     }
 
     /// Applies every change of `partitions` within `time_ranges_us` that `peer` held when it
@@ -294,7 +293,6 @@ impl Replicator {
         (peer, roots): (&Arc<Peer>, &Roots),
         partitions: &[Partition],
         time_ranges_us: &[Range<u64>],
-        is_background: bool,
     ) -> Outcome<()> {
         let mut pending = Vec::new();
         for &(partition, summary) in &roots.summaries {
@@ -310,13 +308,12 @@ impl Replicator {
         // The next ranges are compared while the changes of the last ones arrive.
         while !comparison.pending.is_empty() || !keys.is_empty() {
             (keys, window) = try_join(
-                self.compare_next_ranges(view, (peer, roots), &mut comparison, is_background),
-                self.pull_keys(view, peer, keys, window, &mut orphans, is_background),
+                self.compare_next_ranges(view, (peer, roots), &mut comparison),
+                self.pull_keys(view, peer, keys, window, &mut orphans),
             )
             .await?;
         }
-        let options = PullOptions { source: Some(peer), is_background };
-        self.apply_all_changes(view, orphans, Vec::new(), options).await
+        self.apply_all_changes(view, orphans, Vec::new(), Some(peer)).await
     }
 
     /// Replaces the top of `pending` with its subranges that differ, and returns the missing keys.
@@ -325,7 +322,6 @@ impl Replicator {
         view: &Arc<View>,
         (peer, roots): (&Arc<Peer>, &Roots),
         Comparison { partitions, pending, restamp_count }: &mut Comparison<'_>,
-        is_background: bool,
     ) -> Outcome<Vec<ChangeKey>> {
         let batch = pending.split_off(pending.len().saturating_sub(RANGE_COUNT_PER_REQUEST));
         if batch.is_empty() {
@@ -338,12 +334,8 @@ impl Replicator {
                 .collect::<Outcome<_>>()
         };
         let ranges = self.executor.run_job(self, false, summarize).await?;
-        let request = CompareRanges {
-            start_id: roots.start_id,
-            ranges,
-            restamp_count: *restamp_count,
-            is_background,
-        };
+        let request =
+            CompareRanges { start_id: roots.start_id, ranges, restamp_count: *restamp_count };
         let Difference { mut keys, subranges, restamps, restamp_count: next_count } =
             self.rpc.call_peer(view, peer, request).await?;
         *restamp_count = Some(next_count);
@@ -354,9 +346,8 @@ impl Replicator {
             .run_job(self, false, |replicator| replicator.select_differing(subranges))
             .await?;
         pending.extend(subranges.into_iter().rev());
-        self.executor
-            .filter_in_steps(self, keys, self.is_pull_throttled(is_background), Self::lacks_change)
-            .await
+        let filter = self.executor.filter_in_steps(self, keys, Self::lacks_change);
+        self.select_pull_context().run_async(filter).await
     }
 
     /// Returns whether this replica lacks the change of `key`, or stamps it later.
@@ -388,10 +379,8 @@ impl Replicator {
         keys: Vec<ChangeKey>,
         mut window: usize,
         orphans: &mut Orphans,
-        is_background: bool,
     ) -> Outcome<usize> {
-        let options = PullOptions { source: Some(peer), is_background };
-        let is_throttled = self.is_pull_throttled(is_background);
+        let is_throttled = !self.select_pull_context().class.is_request();
         let _pending = self.missing_record_count.add_value(keys.len() as u64);
         // A full replica would transfer the same records in every round.
         if !keys.is_empty() {
@@ -399,7 +388,7 @@ impl Replicator {
         }
         let start_request = |keys: Vec<ChangeKey>| {
             let version_ids = keys.iter().map(|key| key.id.get_version_id(0)).collect();
-            let request = FetchChanges { version_ids, ancestor_count: 0, is_background };
+            let request = FetchChanges { version_ids, ancestor_count: 0 };
             // Dropping the pull drops `guard`, which ends the transfer.
             let (call, (guard, cancellation)) =
                 (self.rpc.call_peer(view, peer, request), oneshot::channel::<()>());
@@ -428,9 +417,10 @@ impl Replicator {
             window = (FETCH_WINDOW_BYTES / compute_encoded_size(&records)).min(FETCH_WINDOW_MAX);
             window =
                 if is_throttled { window.clamp(1, INITIAL_FETCH_WINDOW) } else { window.max(1) };
-            self.apply_or_defer_changes(orphans, records, options).await?;
+            self.apply_or_defer_changes(orphans, records).await?;
             if orphans.is_full() {
-                self.apply_all_changes(view, std::mem::take(orphans), Vec::new(), options).await?;
+                self.apply_all_changes(view, std::mem::take(orphans), Vec::new(), Some(peer))
+                    .await?;
             }
         }
     }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::Name;
-use deltastore_runtime::Priority;
 use deltastore_store::{ContentReference, LogPosition};
 use serde::{Deserialize, Serialize};
 
@@ -38,8 +37,8 @@ impl Request for ScanContents {
     type Reply = ScannedContents;
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Background
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     async fn serve(
@@ -65,7 +64,7 @@ impl Request for ScanContents {
             let step_references;
             (step_references, sequence, is_complete) = match sequence == end.sequence {
                 true => scan(replicator)?,
-                false => replicator.executor.run_index_job(replicator, true, scan).await?,
+                false => replicator.executor.run_index_job(replicator, scan).await?,
             };
             references.extend(step_references);
             if is_complete {

@@ -12,7 +12,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltastore_model::{Layout, Name};
 use deltastore_runtime::progress::{ProgressRelay, observe_progress, run_until_stalled};
-use deltastore_runtime::{Network, NetworkError, PeerAddress, Priority};
+use deltastore_runtime::{Network, NetworkError, PeerAddress};
+use deltastore_scheduler::{JobClass, JobContext, PortableContext};
 use derive_new::new;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -30,8 +31,9 @@ use super::view::View;
 use crate::executor::Executor;
 use crate::history::History;
 
-/// Nobody waits for a background call, and some are long polls, so a slow one causes no probe soon.
-const BACKGROUND_PROBE_DELAY: Duration = Duration::from_millis(2500);
+/// A long poll is slow by design, and nobody waits for a transfer of repair, so neither causes a
+/// probe soon.
+const SLOW_CALL_PROBE_DELAY: Duration = Duration::from_millis(2500);
 const SUSPICION_GRACE: Duration = Duration::from_millis(100);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -68,6 +70,15 @@ impl Request for InstallLayout {
     async fn serve(self, rpc: &Arc<Rpc>, _: &Arc<View>) -> Outcome<()> {
         rpc.switch_layout(self.0, true)
     }
+}
+
+/// Returns the current context as `peer` is to see it.
+fn export_context(peer: &Peer) -> PortableContext {
+    let mut context = JobContext::get_current().to_portable();
+    if peer.is_remote && context.class == JobClass::Save {
+        context.class = JobClass::Replication;
+    }
+    context
 }
 
 fn create_silence_failure(peer: &Peer) -> Failure {
@@ -186,12 +197,13 @@ impl Rpc {
         handler.and_then(|handler| handler.downcast().ok()).ok_or(Failure::Restarted)
     }
 
-    /// Checks the header of `message`, and returns its kind, its body and the view of its epoch.
+    /// Checks the header of `message`, and returns its kind, its context, its body and the view of its
+    /// epoch.
     pub fn accept_request<'a>(
         &self,
         message: &'a [u8],
         is_epoch_neutral: fn(u8) -> bool,
-    ) -> Outcome<(u8, &'a [u8], Arc<View>)> {
+    ) -> Outcome<(u8, JobContext, &'a [u8], Arc<View>)> {
         // The header of another version has other fields.
         if let Some(version) = message.first().filter(|&&version| version != PROTOCOL_VERSION) {
             return Err(Failure::Malformed(format!(
@@ -217,7 +229,7 @@ impl Rpc {
         if header.history_id.is_some_and(|id| id != self.history.get_id()) {
             return Err(Failure::OtherHistory(self.name.to_string()));
         }
-        Ok((header.kind, body, view))
+        Ok((header.kind, header.context.into(), body, view))
     }
 
     /// Sends `request` to `peer`, which may be this node. The call fails when `peer` goes down, or
@@ -249,8 +261,9 @@ impl Rpc {
                 rpc.start_probe(&peer);
                 return Err(Failure::NotSent(format!("node={} is unreachable", peer.name)));
             }
-            let is_background = request.get_priority() == Priority::Background;
-            let probe_delay = if is_background { BACKGROUND_PROBE_DELAY } else { SILENCE_MARGIN };
+            let may_be_slow = request.is_long_poll()
+                || (request.is_bulk() && !JobContext::get_current_class().is_request());
+            let probe_delay = if may_be_slow { SLOW_CALL_PROBE_DELAY } else { SILENCE_MARGIN };
             let progress = ProgressRelay::default();
             let watch_peer = async {
                 // A call that is answered in time sets only this timer.
@@ -288,9 +301,10 @@ impl Rpc {
     /// Returns the layout of `peer`, with which it refuses a request of epoch 0. Neither node adopts
     /// the other's.
     pub async fn fetch_layout(self: &Arc<Self>, peer: &Arc<Peer>) -> Option<Arc<Layout>> {
-        let message =
-            encode_value(&(Header::new(Ping::KIND, 0, (&self.name, &peer.name), None), Ping));
-        let call = pin!(self.send_message::<Ping>(peer, Priority::Interactive, message.into()));
+        let header =
+            Header::new(Ping::KIND, 0, (&self.name, &peer.name), None, export_context(peer));
+        let message = encode_value(&(header, Ping));
+        let call = pin!(self.send_message::<Ping>(peer, false, message.into()));
         match run_until_stalled(CALL_TIMEOUT, call).await? {
             Err(Failure::NewerLayout(layout)) => layout.validate().is_ok().then_some(layout),
             _ => None,
@@ -303,10 +317,10 @@ impl Rpc {
         peer: &Arc<Peer>,
         request: R,
     ) -> Outcome<R::Reply> {
-        let (priority, mut was_delivered) = (request.get_priority(), false);
+        let (is_bulk, mut was_delivered) = (request.is_bulk(), false);
         loop {
             let message = self.encode_request(&view, peer, &request);
-            let failure = match self.send_message::<R>(peer, priority, message).await {
+            let failure = match self.send_message::<R>(peer, is_bulk, message).await {
                 Ok(reply) => return Ok(reply),
                 Err(failure) => failure,
             };
@@ -314,8 +328,7 @@ impl Rpc {
                 Failure::OlderLayout => {
                     let message =
                         self.encode_request(&view, peer, &InstallLayout(view.layout.clone()));
-                    let outcome =
-                        self.send_message::<InstallLayout>(peer, Priority::Interactive, message);
+                    let outcome = self.send_message::<InstallLayout>(peer, false, message);
                     outcome.await.map_err(|failure| Failure::NoReply(failure.to_string()))?;
                 }
                 Failure::NewerLayout(layout) => {
@@ -335,19 +348,25 @@ impl Rpc {
 
     fn encode_request<R: Request>(&self, view: &View, peer: &Peer, request: &R) -> Bytes {
         let history_id = (!R::IS_HISTORY_NEUTRAL).then(|| self.history.get_id());
-        let header = Header::new(R::KIND, view.get_epoch(), (&self.name, &peer.name), history_id);
+        let header = Header::new(
+            R::KIND,
+            view.get_epoch(),
+            (&self.name, &peer.name),
+            history_id,
+            export_context(peer),
+        );
         encode_value(&(header, request)).into()
     }
 
     async fn send_message<R: Request>(
         self: &Arc<Self>,
         peer: &Arc<Peer>,
-        priority: Priority,
+        is_bulk: bool,
         message: Bytes,
     ) -> Outcome<R::Reply> {
         let address = PeerAddress { address: &peer.address, is_remote: peer.is_remote };
         let (send_time, request_bytes) = (Instant::now(), message.len());
-        let call = self.network.call_peer(address, priority, message);
+        let call = self.network.call_peer(address, is_bulk, message);
         match observe_progress(call, || peer.record_progress()).await {
             Ok(reply) => {
                 let (elapsed, outcome) = (send_time.elapsed(), decode_value(&reply));
@@ -420,7 +439,7 @@ impl Rpc {
             return;
         }
         let (rpc, peer) = (self.clone(), peer.clone());
-        self.executor.spawn_task(async move {
+        self.executor.spawn_shared_task(async move {
             let send_ping = || rpc.exchange_request(rpc.get_view(), &peer, Ping);
             peer.run_probe(|| rpc.is_in_layout(&peer).then(send_ping)).await;
             peer.end_probe();

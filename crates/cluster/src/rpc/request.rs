@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::HistoryId;
-use deltastore_runtime::Priority;
+use deltastore_scheduler::PortableContext;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -47,8 +47,14 @@ pub(crate) trait Request:
     /// Whether the request carries no stored data, so that a node of another history serves it too.
     const IS_HISTORY_NEUTRAL: bool = false;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Interactive
+    /// Returns whether the request or its reply may be large, and so needs another connection.
+    fn is_bulk(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the reply may wait for an event, so that a slow one is no sign of a failure.
+    fn is_long_poll(&self) -> bool {
+        false
     }
 
     /// Returns the most bytes that serving the request may process without reporting progress; see
@@ -78,6 +84,7 @@ pub(super) struct Header<'a> {
     pub history_id: Option<HistoryId>,
     /// All nodes have certificates of one name, and a stale address can lead to another node.
     pub recipient: &'a str,
+    pub context: PortableContext,
 }
 
 impl<'a> Header<'a> {
@@ -86,7 +93,8 @@ impl<'a> Header<'a> {
         epoch: u64,
         (sender, recipient): (&'a str, &'a str),
         history_id: Option<HistoryId>,
+        context: PortableContext,
     ) -> Self {
-        Self { version: PROTOCOL_VERSION, kind, epoch, sender, history_id, recipient }
+        Self { version: PROTOCOL_VERSION, kind, epoch, sender, history_id, recipient, context }
     }
 }

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::{Name, Partition, Site};
-use deltastore_runtime::Priority;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -34,8 +33,8 @@ impl Request for AcknowledgeCopies {
     type Reply = (Receipt, Vec<bool>);
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
-        Priority::Bulk
+    fn is_bulk(&self) -> bool {
+        true
     }
 
     fn get_work_bytes(&self) -> u64 {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{ChangeRecord, Content, ContentHash, Partition, Site, StorageKey};
-use deltastore_runtime::Priority;
 use deltastore_store::{Announcement, ContentInput, Encoded, InsertRequest, Inserted, Origin};
 use derive_new::new;
 use futures::future::join_all;
@@ -62,12 +61,8 @@ impl Request for StoreContent {
     type Handler = SaveParticipant;
     type Reply = StoredContent;
 
-    fn get_priority(&self) -> Priority {
-        if self.payload.get_inline_bytes() < BULK_BYTES_MIN {
-            Priority::Interactive
-        } else {
-            Priority::Bulk
-        }
+    fn is_bulk(&self) -> bool {
+        self.payload.get_inline_bytes() >= BULK_BYTES_MIN
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -95,7 +90,7 @@ impl Request for StoreContent {
         if let Some(parent) = parent {
             participant.holder.request_preloads(view, key, parent);
         }
-        let blob = participant.payloads.pull_payload(self.payload.clone(), false).await?;
+        let blob = participant.payloads.pull_payload(self.payload.clone()).await?;
         let input = match self.encoding_base {
             None => ContentInput::Raw(blob),
             Some(base) => ContentInput::Encoded(Encoded { base, blob }),
@@ -212,16 +207,12 @@ impl Request for Replicate {
     type Reply = Receipt;
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
+    fn is_bulk(&self) -> bool {
         let has_small_record = self
             .record
             .as_ref()
             .is_some_and(|record| compute_record_bytes(record) < BULK_BYTES_MIN);
-        if has_small_record && self.get_inline_bytes() <= INTERACTIVE_SAVE_BYTES_MAX {
-            Priority::Interactive
-        } else {
-            Priority::Bulk
-        }
+        !has_small_record || self.get_inline_bytes() > INTERACTIVE_SAVE_BYTES_MAX
     }
 
     fn get_work_bytes(&self) -> u64 {
@@ -280,15 +271,10 @@ impl Request for CommitAtSite {
     type Reply = Vec<Receipt>;
     const IS_EPOCH_BOUND: bool = true;
 
-    fn get_priority(&self) -> Priority {
+    fn is_bulk(&self) -> bool {
         let inline_bytes: u64 = self.contents.iter().map(Replicate::get_inline_bytes).sum();
-        if compute_record_bytes(&self.record) < BULK_BYTES_MIN
-            && inline_bytes <= INTERACTIVE_SAVE_BYTES_MAX
-        {
-            Priority::Interactive
-        } else {
-            Priority::Bulk
-        }
+        compute_record_bytes(&self.record) >= BULK_BYTES_MIN
+            || inline_bytes > INTERACTIVE_SAVE_BYTES_MAX
     }
 
     fn get_work_bytes(&self) -> u64 {

@@ -11,6 +11,7 @@ use deltastore_model::{
     FilePath, Layout, LogDirectives, ParentFile, Partition, Result, Stamp, StorageKey, Version,
     VersionId,
 };
+use deltastore_scheduler::JobContext;
 use deltastore_store::{ContentInput, LockCheck};
 use futures::FutureExt;
 use futures::stream::{self, StreamExt};
@@ -92,6 +93,17 @@ fn select_start_time(request_start_time: Instant, index: usize) -> Instant {
 /// Returns the deadline of every step of a request that has `work_bytes` to transfer.
 fn compute_deadline(start_time: Instant, work_bytes: u64) -> Instant {
     start_time + REQUEST_TIMEOUT + compute_transfer_timeout(work_bytes)
+}
+
+/// Returns about the size of the content of `upload`, without reading it.
+fn estimate_size(upload: &Upload, lineage: &Lineage) -> u64 {
+    match &upload.input {
+        ContentInput::Raw(blob) => blob.get_length(),
+        ContentInput::Encoded(encoded) => {
+            let base = lineage.base.filter(|_| encoded.base.is_some());
+            encoded.blob.get_length().max(base.map_or(0, |base| base.size))
+        }
+    }
 }
 
 fn refuse<T>(message: String) -> Result<T> {
@@ -261,6 +273,7 @@ impl SaveCoordinator {
         };
         let upload = Some(PushedUpload { is_raw: format == BodyFormat::Raw, expected_hash });
         let plan = PushPlan { key, base: base.map(|base| base.hash), size, upload };
+        JobContext::get_current().raise_size(base.map_or(length.unwrap_or(0), |_| size));
         (size > self.inline_bytes_max as u64 && size <= CONTENT_BYTES_MAX)
             .then(|| self.push_sender.open_upload_stream(plan))
     }
@@ -282,6 +295,10 @@ impl SaveCoordinator {
         };
         let lineages =
             self.find_lineages((0..requests.len()).map(create_references).collect()).await;
+        let sizes = requests.iter().zip(&lineages).filter_map(|(request, lineage)| {
+            Some(estimate_size(&request.upload, &lineage.as_ref().ok()?.0))
+        });
+        JobContext::get_current().raise_size(sizes.sum());
         let stage = |(index, (request, lineage)): (usize, (StageRequest, Result<(Lineage, _)>))| {
             let (coordinator, start_time) = (self.clone(), select_start_time(start_time, index));
             self.executor.run_parallel(async move {
@@ -337,6 +354,12 @@ impl SaveCoordinator {
         mut sources: Vec<(EntrySource, Lineage)>,
         start_time: Instant,
     ) -> Result<Vec<Option<HeldContent>>> {
+        let sizes = sources.iter().map(|(source, lineage)| match source {
+            EntrySource::Upload(upload) => estimate_size(upload, lineage),
+            EntrySource::Staged(staged) => staged.name.content.size,
+            _ => 0,
+        });
+        JobContext::get_current().raise_size(sizes.sum());
         if sources.len() == 1 {
             let (source, lineage) = sources.swap_remove(0);
             return Ok(vec![self.hold_content(source, lineage, true, start_time).await?]);

@@ -177,7 +177,7 @@ impl Network for Fixture {
     fn call_peer<'a>(
         &'a self,
         peer: PeerAddress<'a>,
-        _: Priority,
+        _is_bulk: bool,
         request: Bytes,
     ) -> BoxFuture<'a, std::result::Result<Bytes, NetworkError>> {
         Box::pin(async move {

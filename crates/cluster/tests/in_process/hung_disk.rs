@@ -27,7 +27,7 @@ impl Network for DirectNetwork {
     fn call_peer<'a>(
         &'a self,
         peer: PeerAddress<'a>,
-        _: Priority,
+        _is_bulk: bool,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, NetworkError>> {
         let node = self.0.lock().get(peer.address).cloned();

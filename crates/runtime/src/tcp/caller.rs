@@ -17,10 +17,10 @@ use super::connection::{Connection, Route, buffer_socket};
 use super::frame::{
     FRAME_BYTES, FrameDecoder, Incoming, Message, Outgoing, PADDING_CALL_ID, Signal,
 };
-use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
+use super::{ByteLimit, ConnectionKind, Context, HANDSHAKE_TIMEOUT, socket};
 use crate::progress::ProgressRelay;
 use crate::tls::PEER_SERVER_NAME;
-use crate::{NetworkError, PeerAddress, Priority};
+use crate::{NetworkError, PeerAddress};
 
 /// Allows two retransmissions of the SYN. A new attempt does not inherit their backoff.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -79,14 +79,18 @@ impl Drop for CallGuard<'_> {
 
 impl Caller {
     /// Connects in the background; requests queue meanwhile.
-    pub(super) fn open(context: Arc<Context>, peer: PeerAddress, priority: Priority) -> Arc<Self> {
+    pub(super) fn open(
+        context: Arc<Context>,
+        peer: PeerAddress,
+        kind: ConnectionKind,
+    ) -> Arc<Self> {
         let (queue, receiver) = mpsc::unbounded_channel();
         let calls = Arc::<Calls>::default();
         let task = CallerTask {
             context,
             address: peer.address.to_owned(),
             is_remote: peer.is_remote,
-            priority,
+            kind,
             calls: calls.clone(),
             queue: queue.downgrade(),
         };
@@ -148,7 +152,7 @@ struct CallerTask {
     context: Arc<Context>,
     address: String,
     is_remote: bool,
-    priority: Priority,
+    kind: ConnectionKind,
     calls: Arc<Calls>,
     /// Weak, so that the connection closes when the network is dropped.
     queue: mpsc::WeakUnboundedSender<Outgoing>,
@@ -177,10 +181,10 @@ impl CallerTask {
         let name = ServerName::try_from(PEER_SERVER_NAME).map_err(io::Error::other)?;
         let handshake = self.context.connector.read().connect(name, buffer_socket(socket));
         let stream = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-        let route = match self.priority {
+        let route = match self.kind {
             _ if !self.is_remote => Route::Local,
-            Priority::Interactive => Route::RemoteInteractive,
-            Priority::Bulk | Priority::Background => Route::RemoteBulk,
+            ConnectionKind::Interactive => Route::RemoteInteractive,
+            ConnectionKind::Bulk | ConnectionKind::Background => Route::RemoteBulk,
         };
         let connection = Connection::new(self.context.clone(), stream.into(), route);
         connection.write_bytes(&[route as u8]).await?;
@@ -218,8 +222,8 @@ impl CallerTask {
     }
 
     fn is_permanent(&self) -> bool {
-        self.priority == Priority::Interactive
-            || (self.priority == Priority::Bulk && self.is_remote)
+        self.kind == ConnectionKind::Interactive
+            || (self.kind == ConnectionKind::Bulk && self.is_remote)
     }
 
     /// Sends heartbeats while calls wait, sets no timer while none does, and returns when the

@@ -1,7 +1,7 @@
 //! The `Network` of a real node: multiplexed calls over TCP with mutual TLS.
 //!
 //! After the handshake the caller sends one byte, a `Route`, and then request frames. The callee
-//! sends reply frames. Each priority has its own connections.
+//! sends reply frames. Each `ConnectionKind` has its own connections.
 
 mod callee;
 mod caller;
@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltastore_scheduler::JobContext;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -27,9 +28,7 @@ use tokio::time::Instant;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use self::caller::Caller;
-use crate::{
-    MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority, RequestHandler, TlsIdentity,
-};
+use crate::{MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, RequestHandler, TlsIdentity};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The number of accepted connections that may be unauthenticated at once.
@@ -127,6 +126,17 @@ impl ByteLimit {
     }
 }
 
+/// The kernel sends a connection's bytes in order, so calls of different kinds share none.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ConnectionKind {
+    /// Probes, commits and small saves.
+    Interactive,
+    /// Large transfers that a user waits for.
+    Bulk,
+    /// Large transfers of repair.
+    Background,
+}
+
 /// The connections to one peer: interactive, background, then bulk.
 type Peer = [Mutex<Option<Arc<Caller>>>; 2 + BULK_CONNECTION_COUNT];
 
@@ -179,19 +189,19 @@ impl TcpNetwork {
         }
     }
 
-    /// Returns the least busy connection for `priority`, and opens one if there is none or if all
+    /// Returns the least busy connection for `kind`, and opens one if there is none or if all
     /// are busy and another is allowed.
-    fn select_caller(&self, peer: PeerAddress<'_>, priority: Priority) -> Arc<Caller> {
+    fn select_caller(&self, peer: PeerAddress<'_>, kind: ConnectionKind) -> Arc<Caller> {
         let mut peers = self.peers.read();
         if !peers.contains_key(peer.address) {
             drop(peers);
             self.peers.write().entry(peer.address.to_owned()).or_default();
             peers = self.peers.read();
         }
-        let slots = &peers[peer.address][match priority {
-            Priority::Interactive => 0..1,
-            Priority::Background => 1..2,
-            Priority::Bulk => 2..2 + BULK_CONNECTION_COUNT,
+        let slots = &peers[peer.address][match kind {
+            ConnectionKind::Interactive => 0..1,
+            ConnectionKind::Background => 1..2,
+            ConnectionKind::Bulk => 2..2 + BULK_CONNECTION_COUNT,
         }];
         let busy_count = if peer.is_remote { REMOTE_BUSY_CALL_COUNT } else { 1 };
         let get_load = |slot: &&Mutex<Option<Arc<Caller>>>| {
@@ -199,12 +209,12 @@ impl TcpNetwork {
         };
         let slot = match slots {
             [slot] => slot,
-            _ => slots.iter().min_by_key(get_load).expect("every priority has a slot"),
+            _ => slots.iter().min_by_key(get_load).expect("every kind has a slot"),
         };
         let mut slot = slot.lock();
         match &*slot {
             Some(caller) if caller.is_open() => caller.clone(),
-            _ => slot.insert(Caller::open(self.context.clone(), peer, priority)).clone(),
+            _ => slot.insert(Caller::open(self.context.clone(), peer, kind)).clone(),
         }
     }
 }
@@ -213,14 +223,19 @@ impl Network for TcpNetwork {
     fn call_peer<'a>(
         &'a self,
         peer: PeerAddress<'a>,
-        priority: Priority,
+        is_bulk: bool,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, NetworkError>> {
         Box::pin(async move {
             if request.len() > MESSAGE_BYTES_MAX {
                 return Err(NetworkError::NotSent(frame::describe_oversize(request.len())));
             }
-            self.select_caller(peer, priority).send_request(request).await
+            let kind = match (is_bulk, JobContext::get_current_class().is_request()) {
+                (false, _) => ConnectionKind::Interactive,
+                (true, true) => ConnectionKind::Bulk,
+                (true, false) => ConnectionKind::Background,
+            };
+            self.select_caller(peer, kind).send_request(request).await
         })
     }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use deltastore_cluster::Chunk;
 use deltastore_model::api::*;
 use deltastore_model::{Content, ContentHash, Error, ErrorCode, Result, Version, VersionId};
+use deltastore_scheduler::JobContext;
 use deltastore_store::DeltaKinds;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -190,6 +191,8 @@ pub async fn read_contents(call: &mut Call) -> HandlerResult {
         ReadJob::new(index, entry, version, base)
     });
     let groups = group_jobs(jobs);
+    let context = JobContext::get_current();
+    context.raise_size(groups.iter().map(|group| group.content_bytes).sum());
     let group_bytes = groups.iter().map(|group| group.content_bytes).max().unwrap_or(0) as usize;
     // A list of codings is a library's default, and not all of those decode consecutive frames.
     let compresses = call.parts.headers.get(ACCEPT_ENCODING).is_some_and(|value| value == "zstd");
@@ -205,12 +208,12 @@ pub async fn read_contents(call: &mut Call) -> HandlerResult {
     });
     let read_group = move |group: ReadGroup| {
         let reader = reader.clone();
-        join_task(tokio::spawn(async move {
+        join_task(tokio::spawn(context.clone().run_async(async move {
             let buffers = reader.read_frames(group).await;
             let buffers =
                 if compresses { vec![compress_frames(&buffers.concat())?] } else { buffers };
             Result::Ok(stream::iter(buffers.into_iter().map(Ok)))
-        }))
+        })))
     };
     let frames = stream::iter(groups).map(read_group).buffer_unordered(CONCURRENT_GROUP_COUNT);
     let body = ResponseBody::from_stream(frames.try_flatten().boxed());
