@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use deltastore_scheduler::{JobClass, JobContext};
 use futures::future::BoxFuture;
 
 /// The size limit of one request or reply. It has room for the largest record of a log, of 64 MiB.
@@ -53,4 +54,9 @@ pub trait Network: Send + Sync + 'static {
 /// The receiving side. Each returned future runs to completion, concurrently with the others.
 pub trait RequestHandler: Send + Sync + 'static {
     fn handle_request(self: Arc<Self>, request: Bytes) -> BoxFuture<'static, Bytes>;
+
+    /// Returns the context that `request` carries, which gives its reply a deadline.
+    fn read_context(&self, _request: &[u8]) -> JobContext {
+        JobContext::from_class(JobClass::Read)
+    }
 }

@@ -34,6 +34,7 @@ use crate::replication::{
 use crate::restore::{RestoreContent, RunRestoreAction};
 use crate::rpc::{
     Failure, InstallLayout, Outcome, Ping, Request, RequestKind, View, decode_value, encode_value,
+    read_context,
 };
 use crate::save::{AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, StoreContent};
 use crate::status::GetStatus;
@@ -158,6 +159,10 @@ fn serve_request<R: Request>(
 }
 
 impl RequestHandler for Node {
+    fn read_context(&self, request: &[u8]) -> JobContext {
+        read_context(request)
+    }
+
     fn handle_request(self: Arc<Self>, request: Bytes) -> BoxFuture<'static, Bytes> {
         self.dispatch_request(&request).unwrap_or_else(|failure| {
             Box::pin(std::future::ready(encode_value(&Outcome::<()>::Err(failure)).into()))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::HistoryId;
-use deltastore_scheduler::PortableContext;
+use deltastore_scheduler::{JobClass, JobContext, PortableContext};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,14 @@ pub(super) struct Header<'a> {
     /// All nodes have certificates of one name, and a stale address can lead to another node.
     pub recipient: &'a str,
     pub context: PortableContext,
+}
+
+/// Returns the context in the header of `message`. The refusal of a malformed one counts as a read.
+pub(crate) fn read_context(message: &[u8]) -> JobContext {
+    match postcard::take_from_bytes::<Header>(message) {
+        Ok((header, _)) => header.context.into(),
+        Err(_) => JobContext::from_class(JobClass::Read),
+    }
 }
 
 impl<'a> Header<'a> {

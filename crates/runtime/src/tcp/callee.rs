@@ -76,13 +76,20 @@ async fn receive_requests(
             let (handler, replies) = (handler.clone(), replies.clone());
             tokio::spawn(async move {
                 emulate_delay(one_way_delay).await;
+                let context = handler.read_context(&request);
                 let signal = || drop(replies.send(Outgoing::Signal(call_id, Signal::Progress)));
                 let bytes = sample_progress(handler.handle_request(request), signal).await;
                 emulate_delay(one_way_delay).await;
+                let deadline = context.get_deadline();
                 if bytes.len() > MESSAGE_BYTES_MAX {
                     return tracing::error!("reply dropped: {}", describe_oversize(bytes.len()));
                 }
-                drop(replies.send(Outgoing::Message(Message { call_id, bytes, _permit })));
+                drop(replies.send(Outgoing::Message(Message {
+                    call_id,
+                    bytes,
+                    deadline,
+                    _permit,
+                })));
             });
         }
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use deltastore_scheduler::JobContext;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
@@ -109,6 +110,7 @@ impl Caller {
     }
 
     pub async fn send_request(&self, bytes: Bytes) -> Reply {
+        let deadline = JobContext::get_current().get_deadline();
         let limit = if bytes.len() <= FRAME_BYTES { &self.small_limit } else { &self.large_limit };
         let permit = pin!(limit.acquire_permit(bytes.len()));
         let _permit = self.calls.progress.receive_progress(permit).await;
@@ -116,7 +118,12 @@ impl Caller {
         let guard =
             self.calls.register_call(Waiter { reply: sender, progress: progress.clone() })?;
         // If the queue has closed, `fail_calls` answers the waiter.
-        drop(self.queue.send(Outgoing::Message(Message { call_id: guard.1, bytes, _permit })));
+        drop(self.queue.send(Outgoing::Message(Message {
+            call_id: guard.1,
+            bytes,
+            deadline,
+            _permit,
+        })));
         let reply = progress.receive_progress(reply).await;
         // Whoever answered has removed the waiter.
         std::mem::forget(guard);

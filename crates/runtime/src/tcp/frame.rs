@@ -6,8 +6,9 @@
 //! `remaining_bytes` counts this frame's payload and the rest of its message. The payload has
 //! `min(remaining_bytes, FRAME_BYTES)` bytes. A frame whose `remaining_bytes` is a `Signal` has none.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use tokio::sync::OwnedSemaphorePermit;
@@ -21,6 +22,10 @@ pub const PADDING_CALL_ID: u64 = 0;
 const HEADER_BYTES: usize = 12;
 /// The number of messages longer than one frame that may be incomplete at once.
 const PARTIAL_MESSAGE_COUNT_MAX: usize = 8;
+/// The frames by which a message must be more urgent to start, for each further incomplete message.
+const SLOT_MARGIN_FRAME_COUNT: u32 = 8;
+/// Each frame of a message is due this much later than the one before, which is 250 MB/s.
+const FRAME_INTERVAL: Duration = Duration::from_nanos(4 * FRAME_BYTES as u64);
 
 /// A frame about a call, which overtakes all messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,13 +58,19 @@ fn write_header(call_id: u64, remaining_bytes: u32, output: &mut Vec<u8>) {
 pub struct Message {
     pub call_id: u64,
     pub bytes: Bytes,
+    /// That of its next frame.
+    pub deadline: Instant,
     /// The message's share of its connection's memory limit.
     pub _permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Message {
+    fn new(call_id: u64, bytes: Bytes) -> Self {
+        Self { call_id, bytes, deadline: Instant::now(), _permit: None }
+    }
+
     pub fn create_padding(length: usize) -> Self {
-        Self { call_id: PADDING_CALL_ID, bytes: vec![0; length].into(), _permit: None }
+        Self::new(PADDING_CALL_ID, vec![0; length].into())
     }
 
     fn write_frame(&mut self, output: &mut Vec<u8>) {
@@ -74,8 +85,10 @@ impl Message {
 pub struct FrameEncoder {
     signal_frames: Vec<u8>,
     small: VecDeque<Message>,
-    /// The first `PARTIAL_MESSAGE_COUNT_MAX` take turns; the others have not started.
-    large: VecDeque<Message>,
+    /// The large messages that have not started, by deadline and `call_id`.
+    waiting: BTreeMap<(Instant, u64), Message>,
+    /// At most `PARTIAL_MESSAGE_COUNT_MAX`.
+    partial: Vec<Message>,
 }
 
 impl FrameEncoder {
@@ -84,7 +97,8 @@ impl FrameEncoder {
             Outgoing::Message(message) => self.push_message(message),
             Outgoing::Signal(call_id, signal) => {
                 if signal == Signal::Cancel {
-                    self.large.retain(|message| message.call_id != call_id);
+                    self.waiting.retain(|_, message| message.call_id != call_id);
+                    self.partial.retain(|message| message.call_id != call_id);
                 }
                 write_header(call_id, signal as u32, &mut self.signal_frames);
             }
@@ -93,23 +107,45 @@ impl FrameEncoder {
 
     /// Signals progress for each queued message.
     pub fn push_progress(&mut self) {
-        let call_ids = self.small.iter().chain(&self.large).map(|message| message.call_id);
+        let messages = self.small.iter().chain(&self.partial).chain(self.waiting.values());
+        let call_ids = messages.map(|message| message.call_id);
         for call_id in call_ids.filter(|&call_id| call_id != PADDING_CALL_ID) {
             write_header(call_id, Signal::Progress as u32, &mut self.signal_frames);
         }
     }
 
     fn push_message(&mut self, message: Message) {
-        let is_small = message.bytes.len() <= FRAME_BYTES;
-        if is_small { &mut self.small } else { &mut self.large }.push_back(message);
+        if message.bytes.len() <= FRAME_BYTES {
+            self.small.push_back(message);
+        } else {
+            self.waiting.insert((message.deadline, message.call_id), message);
+        }
+    }
+
+    /// Removes the large message with the earliest deadline among those that may send a frame.
+    fn take_earliest_message(&mut self) -> Option<Message> {
+        let partial = self.partial.iter().map(|message| message.deadline).zip(0..).min();
+        // The later slots need a wider margin, so that equal messages leave some for an urgent one.
+        let margin =
+            FRAME_INTERVAL * self.partial.len().saturating_sub(1) as u32 * SLOT_MARGIN_FRAME_COUNT;
+        if self.partial.len() < PARTIAL_MESSAGE_COUNT_MAX
+            && let Some(entry) = self.waiting.first_entry()
+            && partial.is_none_or(|(deadline, _)| entry.key().0 + margin < deadline)
+        {
+            return Some(entry.remove());
+        }
+        partial.map(|(_, index)| self.partial.remove(index))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.signal_frames.is_empty() && self.small.is_empty() && self.large.is_empty()
+        self.signal_frames.is_empty()
+            && self.small.is_empty()
+            && self.waiting.is_empty()
+            && self.partial.is_empty()
     }
 
-    /// Appends the signals, about one frame's worth of small messages, then one frame of a large
-    /// message.
+    /// Appends the signals, about one frame's worth of small messages, then one frame of the large
+    /// message with the earliest deadline.
     pub fn write_batch(&mut self, output: &mut Vec<u8>) {
         output.extend(std::mem::take(&mut self.signal_frames));
         let end = output.len() + FRAME_BYTES;
@@ -118,10 +154,11 @@ impl FrameEncoder {
         {
             message.write_frame(output);
         }
-        if let Some(mut message) = self.large.pop_front() {
+        if let Some(mut message) = self.take_earliest_message() {
             message.write_frame(output);
             if !message.bytes.is_empty() {
-                self.large.insert(self.large.len().min(PARTIAL_MESSAGE_COUNT_MAX - 1), message);
+                message.deadline += FRAME_INTERVAL;
+                self.partial.push(message);
             }
         }
     }
@@ -247,12 +284,12 @@ mod tests {
     /// Encodes messages of `lengths`, and returns them with the wire bytes.
     fn encode_messages(lengths: &[usize]) -> (Vec<(u64, Bytes)>, Vec<u8>) {
         let mut encoder = FrameEncoder::default();
-        let mut messages = Vec::new();
+        let (mut messages, deadline) = (Vec::new(), Instant::now());
         for (call_id, &length) in (1..).zip(lengths) {
             let bytes: Bytes =
                 (0..length as u64).map(|index| (index % 251 + call_id) as u8).collect();
             messages.push((call_id, bytes.clone()));
-            encoder.push_message(Message { call_id, bytes, _permit: None });
+            encoder.push_message(Message { deadline, ..Message::new(call_id, bytes) });
             encoder.push_message(Message::create_padding(call_id as usize % 2));
         }
         let mut wire = Vec::new();
@@ -291,6 +328,22 @@ mod tests {
     }
 
     #[test]
+    fn urgent_message_passes_a_backlog_that_is_due_later() {
+        let (mut encoder, mut wire, now) = (FrameEncoder::default(), Vec::new(), Instant::now());
+        let create_message = |call_id, lead_ms| Message {
+            deadline: now + Duration::from_millis(lead_ms),
+            ..Message::new(call_id, vec![0; 4 * FRAME_BYTES].into())
+        };
+        (1..=20).for_each(|call_id| encoder.push_message(create_message(call_id, 500)));
+        (0..20).for_each(|_| encoder.write_batch(&mut wire));
+        let sent_count = decode_messages(&wire, 1000).unwrap().len();
+        encoder.push_message(create_message(21, 10));
+        (0..4).for_each(|_| encoder.write_batch(&mut wire));
+        let messages = decode_messages(&wire, 1000).unwrap();
+        assert_eq!(Vec::from_iter(messages[sent_count..].iter().map(|message| message.0)), [21]);
+    }
+
+    #[test]
     fn mutated_frames_cause_no_panic_or_unbounded_allocation() {
         let (_, original) = encode_messages(&[0, 3, 1, 0, 20, FRAME_BYTES + 1, 7]);
         let mut random = SmallRng::seed_from_u64(1);
@@ -313,7 +366,7 @@ mod tests {
         let (mut encoder, mut wire) = (FrameEncoder::default(), Vec::new());
         for call_id in 1..=20 {
             let bytes = vec![0; 2 * FRAME_BYTES].into();
-            encoder.push_message(Message { call_id, bytes, _permit: None });
+            encoder.push_message(Message::new(call_id, bytes));
             encoder.push_outgoing(Outgoing::Signal(call_id - 1, Signal::Cancel));
             encoder.write_batch(&mut wire);
         }
@@ -328,7 +381,7 @@ mod tests {
         let mut wire = Vec::new();
         for call_id in 1..=PARTIAL_MESSAGE_COUNT_MAX as u64 + 1 {
             let bytes = vec![0; FRAME_BYTES + 1].into();
-            Message { call_id, bytes, _permit: None }.write_frame(&mut wire);
+            Message::new(call_id, bytes).write_frame(&mut wire);
         }
         assert!(decode_messages(&wire, 4096).unwrap_err().to_string().contains("partial"));
     }
