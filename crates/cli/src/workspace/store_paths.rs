@@ -138,25 +138,29 @@ pub async fn check_empty_clone(
     }
 }
 
-fn create_directory_error(text: &str) -> anyhow::Error {
+fn create_directory_error(code: ErrorCode, text: &str) -> anyhow::Error {
     let message = format!(
         "path={text:?} is a directory; `deltastore ls` lists its files, and `deltastore changes` \
          its history"
     );
-    ErrorCode::InvalidPath.with_message(message).into()
+    code.with_message(message).into()
 }
 
 /// Fails if `path`, which is no file, is a directory of the store.
 pub async fn refuse_directory(client: &Client, path: &FilePath) -> anyhow::Result<()> {
     let is_directory = has_prefix(client, &format!("{path}/")).await?;
-    if is_directory { Err(create_directory_error(path.as_str())) } else { Ok(()) }
+    if is_directory {
+        Err(create_directory_error(ErrorCode::NotFound, path.as_str()))
+    } else {
+        Ok(())
+    }
 }
 
 /// Like `find_path`, for one file, which this site may not have yet.
 pub async fn locate_file(text: &str, client: &Client) -> anyhow::Result<FilePath> {
     let path = find_path(text, client).await?.unwrap_or_else(|| convert_separators(text));
     if path.ends_with('/') && has_prefix(client, &path).await? {
-        return Err(create_directory_error(text));
+        return Err(create_directory_error(ErrorCode::InvalidPath, text));
     }
     Ok(FilePath::parse(&path)?)
 }
