@@ -74,12 +74,20 @@ def test_lock_refuses_only_new_unforced_saves_of_other_users(client, url, depot)
         assert [lock.path for lock in refusal.value.locks] == [path]
     assert [file.heads[0].id for file in bob.list_files(f"{depot}/")] == [first.id]
     assert bob.save_file(path, b"1", parents=[], idempotency_key="first").id == first.id
-    client.save_file(path, b"3", parents=[first])
-    bob.save_change(entries, force=True)
-    bob.delete_file(path, parents=[first], force=True)
+    assert bob.save_file(path, b"1", parents=[], idempotency_key="first", force=True) == first
+    client.save_file(path, b"3", parents=[first], force=True)
+    forced = bob.save_change(entries, force=True, idempotency_key="forced")
+    deletion = bob.delete_file(path, parents=[first], force=True)
     client.unlock_files(grant, saved=None)
-    bob.save_file(path, b"4", parents=[first])
-    assert len(bob.get_log(path)) == 5
+    forced += bob.save_change(entries, idempotency_key="forced")
+    assert [version.forced for version in (*forced, deletion)] == [True] * 5
+    bob.save_file(path, b"4", parents=[first], force=True)
+    log, forced_ids = bob.get_log(path), {forced[0].change, deletion.change}
+    assert len(log) == 5
+    assert {version.change for version in log if version.forced} == forced_ids
+    assert {change.id for change in bob.list_changes(f"{depot}/") if change.forced} == forced_ids
+    heads = [head for file in bob.get_tree(f"{depot}/", 5) for head in file.heads]
+    assert {head.change for head in heads if head.forced} == forced_ids
 
 
 def test_stored_token_goes_only_to_its_urls(cluster, url, token, depot, tmp_path, monkeypatch):

@@ -92,6 +92,25 @@ def test_page_needs_a_valid_token(page, token):
     expect(page.get_by_label("Token")).to_be_visible()
 
 
+def test_save_that_passed_a_lock_is_shown_as_forced(page, client, url, token, depot):
+    path, user = f"{depot}/level", {"user": "bob", "write": [depot]}
+    bob = Client(url, client._send_json("POST", "/v1/tokens", user)["token"])
+    root = client.save_file(path, b"1", parents=[], message="first")
+    client.lock_files(path, workspace="desk")
+    bob.save_file(path, b"2", parents=[root], message="urgent", force=True)
+    environment = os.environ | {"DELTASTORE_URL": url, "DELTASTORE_TOKEN": token}
+    for arguments in (["log", path], ["changes", depot], ["show", "2", "--prefix", depot]):
+        output = subprocess.check_output([find_binary(), *arguments], env=environment, text=True)
+        assert re.findall(r"\(forced\) (\w+)", output) == ["urgent"]
+    sign_in(page, token)
+    for route in ({"view": "history", "path": path}, {"view": "changes", "prefix": f"{depot}/"}):
+        open_view(page, **route)
+        expect(page.get_by_role("row").filter(has_text="forced")).to_contain_text("urgent")
+    open_view(page, view="change", prefix=f"{depot}/", change=2)
+    expect(page.get_by_role("heading", name="Change 2")).to_be_visible()
+    expect(page.get_by_text("forced")).to_be_visible()
+
+
 def test_history_marks_heads_and_compares_images(page, client, token, depot):
     path = f"{depot}/textures/hero.png"
     root = client.save_file(path, create_png(10, 10), parents=[], message="first pass")

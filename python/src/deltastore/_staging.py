@@ -29,6 +29,10 @@ def compute_parent_work(parents: Sequence[Version | str]) -> int:
     return sum(sizes) // _REBUILD_SPEED_FACTOR
 
 
+def _refer_to_version(version: Version) -> Json:
+    return {"path": version.path, "id": version.id}
+
+
 def _encode_frame(header: Json, payload: bytes) -> bytes:
     text = json.dumps(header).encode()
     return struct.pack("<II", len(text), len(payload)) + text + payload
@@ -87,6 +91,8 @@ class _FrameQueue:
 def _stage_upload(transport: Transport, header: Json, content: Source) -> list[Json]:
     upload_id = uuid.uuid4().hex
     query = {"path": header["path"], "parent": header["parent"], "size": content.size}
+    if source := header.get("copied_from"):
+        query |= {"copy_path": source["path"], "copy_version": source["id"]}
 
     def upload_and_stage() -> list[Json]:
         upload = transport.send_for_json("PUT", build_target("uploads", upload_id, **query))
@@ -122,17 +128,28 @@ def stage_entries(transport: Transport, entries: Sequence[ChangeEntry]) -> tuple
     work_bytes = 0
     queue = _FrameQueue(transport)
     for entry, document in zip(entries, documents, strict=True):
-        if entry.source is None:
+        if entry.origin is not None:
+            document["origin"] = entry.origin
+        if entry.source is None or isinstance(entry.source, Version):
+            if entry.copied_from is not None:
+                raise ValueError(f"copied_from of path={entry.path!r} needs a content as source")
+            copy = entry.source and {"copy": _refer_to_version(entry.source)}
+            document["source"] = copy or "deletion"
+            work_bytes += entry.source.size if entry.source else 0
             continue
         with open_source(entry.source) as content:
             parent = next(iter(document["parents"]), None)
             header = {"path": entry.path, "parent": parent, "hash": content.compute_hash()}
-            work_bytes += content.size + compute_parent_work(entry.parents)
+            if entry.copied_from is not None:
+                header["copied_from"] = _refer_to_version(entry.copied_from)
+            bases = [entry.copied_from] if entry.copied_from else entry.parents
+            work_bytes += content.size + compute_parent_work(bases)
             if content.size > _FRAME_CONTENT_BYTES_MAX:
                 receipts += queue.flush_frames() + _stage_upload(transport, header, content)
             else:
                 receipts += queue.add_frame(_encode_frame(header, b"".join(content.read_chunks())))
     sources = iter(receipts + queue.flush_frames())
-    for entry, document in zip(entries, documents, strict=True):
-        document["source"] = "deletion" if entry.source is None else next(sources)
+    for document in documents:
+        if "source" not in document:
+            document["source"] = next(sources)
     return documents, work_bytes

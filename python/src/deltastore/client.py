@@ -157,6 +157,7 @@ class Client:
         attributes: Mapping[str, str] | None = None,
         idempotency_key: str | None = None,
         force: bool = False,
+        origin: records.Origin | None = None,
     ) -> Version:
         """Save bytes, or stream the local file that source names, and wait for two sites.
 
@@ -169,7 +170,9 @@ class Client:
         pairs = [f"{name}={value}" for name, value in attributes.items()]
         if any("=" in name for name in attributes):
             raise ValueError(f"an attribute name in {pairs} contains '='")
-        target = self._build_save_target(path, parents, message=message, attribute=pairs)
+        target = self._build_save_target(
+            path, parents, message=message, attribute=pairs, origin=origin
+        )
         with open_source(source) as content:
             headers = {
                 "Content-Length": str(content.size),
@@ -193,7 +196,9 @@ class Client:
         entries, key = list(entries), idempotency_key or uuid.uuid4().hex
         for index, entry in enumerate(entries):
             if entry.attributes is None and entry.source is not None:
-                attributes = self._inherit_attributes(entry.path, entry.parents)
+                copied = entry.source if isinstance(entry.source, Version) else entry.copied_from
+                bases = [copied] if copied else entry.parents
+                attributes = self._inherit_attributes(entry.path, bases)
                 entries[index] = replace(entry, attributes=attributes)
 
         def stage_and_commit() -> list[Version]:

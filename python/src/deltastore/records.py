@@ -6,9 +6,10 @@ import os
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, fields
 from datetime import datetime, timezone
-from typing import Any
+from typing import Any, Literal
 
 Json = dict[str, Any]
+Origin = Literal["new", "edit", "rename", "copy", "restore", "merge"]
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,12 @@ class Version:
     """In the result of a save, the ids of the file's other heads at this site."""
     purged: bool = field(default=False, compare=False)
     """Whether its content is erased, so that a read raises PurgedError."""
+    file_id: str = ""
+    """Equal for the versions of one file, also after a rename."""
+    origin: Origin | None = None
+    """How it came to be, if its save stated that."""
+    forced: bool = field(default=False, compare=False)
+    """Whether its save passed a lock of another holder."""
 
 
 @dataclass(frozen=True)
@@ -72,11 +79,15 @@ class ChangeEntry:
     """One file of Client.save_change."""
 
     path: str
-    source: bytes | os.PathLike[str] | str | None
-    """The content, the name of a local file, or None for a deletion."""
+    source: bytes | os.PathLike[str] | str | Version | None
+    """The content, the name of a local file, a version to copy, or None for a deletion."""
     parents: Sequence[Version | str]
     attributes: Mapping[str, str] | None = None
-    """By default, those of the first parent."""
+    """By default, those of the copied version, or else of the first parent."""
+    origin: Origin | None = None
+    """Decides the file_id. The source of a rename must be deleted in the same change."""
+    copied_from: Version | None = None
+    """The version of which the new content in source is an edited copy."""
 
 
 @dataclass(frozen=True)
@@ -89,6 +100,8 @@ class Change:
     time: datetime
     is_incomplete: bool
     """Whether a later change completes the branch or the save that this one is a part of."""
+    forced: bool = False
+    """Whether it passed a lock of another holder."""
 
 
 @dataclass(frozen=True)
@@ -147,7 +160,8 @@ def join_changes(page: Json, field_name: str) -> list[Json]:
     ):
         for version in (version for item in items for version in item.get("heads", [item])):
             change = changes[version["change"]]
-            version.update({name: change[name] for name in ("author", "message", "site", "time")})
+            names = change.keys() & {"author", "message", "site", "time", "forced"}
+            version.update({name: change[name] for name in names})
     return items
 
 

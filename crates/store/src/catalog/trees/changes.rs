@@ -152,12 +152,14 @@ impl ChangeSearch<'_> {
             {
                 continue;
             }
-            let ChangeDocument { author, message, site, .. } = self.read_change(operation.start)?;
+            let ChangeDocument { author, message, site, forced, .. } =
+                self.read_change(operation.start)?;
             if self.is_selected_author(&author) {
                 self.page.changes.push(ChangeDocument {
                     author,
                     message,
                     site,
+                    forced,
                     ..self.read_change(end)?
                 });
             }
