@@ -128,7 +128,13 @@ fn create_request(
         (None, None) => EntrySource::Deletion,
     };
     let (path, parents) = (entry.path.clone(), entry.parents.clone());
-    EntryRequest { path, parents, attributes: BTreeMap::new(), source, origin: None }
+    EntryRequest {
+        path,
+        parents,
+        attributes: BTreeMap::new(),
+        source,
+        origin: intent.get_origin(entry),
+    }
 }
 
 /// Reports an error that no valid request should get, other than those in `expected`.
@@ -353,12 +359,12 @@ impl World {
             authored_time_us: intent.options.authored_time_us,
         };
         let paths = || intent.entries.iter().map(|entry| entry.path.clone());
-        let check = saver.map(|saver| LockCheck {
-            user: saver.owner.user.to_string(),
-            workspace: Some(saver.owner.workspace.to_string()),
-            files: paths().map(|path| (path, saver.grant)).collect(),
-            is_forced: false,
-        });
+        let check = LockCheck {
+            user: header.author.to_string(),
+            workspace: saver.map(|saver| saver.owner.workspace.to_string()),
+            files: paths().map(|path| (path, saver.and_then(|saver| saver.grant))).collect(),
+            is_forced: saver.is_none(),
+        };
         let released_grant = saver.filter(|saver| saver.releases).and_then(|saver| saver.grant);
         let directives = LogDirectives {
             predecessors: [&intent.options.predecessors[..], &intent.options.absent_predecessors]
@@ -373,14 +379,17 @@ impl World {
         };
         let save = async |node: Arc<Node>| {
             join_all(requests.iter_mut().map(|request| stream_upload(&node, request))).await;
-            node.save_unless_locked(header, directives, requests, check.clone()).await
+            node.save_unless_locked(header, directives, requests, Some(check.clone())).await
         };
         let outcome = machine.send_request(("save", count_content_bytes(intent)), save).await?;
-        if let Some(check) = &check {
-            self.history.lock().check_locked_save(intent, check, &knowledge, &outcome);
+        if !check.is_forced {
+            self.history.lock().check_locked_save(intent, &check, &knowledge, &outcome);
         }
         let saved =
             outcome.map_err(|locks| ErrorCode::Locked.with_message(format!("{locks:?}")))?;
+        if saved[0].version.stamp.is_forced {
+            count_event("saves past a lock");
+        }
         if let Some(grant) = released_grant {
             let mut history = self.history.lock();
             let locks = &mut history.log.locks;

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltastore_cluster::ID_SECRET_RECORD_NAME;
 use deltastore_model::{
-    ChangeId, ContentHash, CopySource, FilePath, LockOwner, LockRequestId, Name, StorageKey,
-    Version, VersionId,
+    ChangeId, ContentHash, CopySource, FilePath, LockOwner, LockRequestId, Name, Origin,
+    StorageKey, Version, VersionId,
 };
 use parking_lot::Mutex;
 
@@ -51,6 +51,8 @@ pub struct IntentOptions {
     pub saver: Option<Saver>,
     /// Empty, or one for each entry. The entries must then be in order, and be uploads.
     pub bases: Vec<NamedBase>,
+    /// By folded path.
+    pub origins: BTreeMap<String, Origin>,
     /// Changes that an answer has shown.
     pub predecessors: Vec<ChangeId>,
     /// Further predecessors, which no site has.
@@ -71,6 +73,10 @@ pub struct Intent {
 }
 
 impl Intent {
+    pub(crate) fn get_origin(&self, entry: &IntentEntry) -> Option<Origin> {
+        self.options.origins.get(entry.path.get_folded()).copied()
+    }
+
     /// Returns the version that the entry at `index` is stored against, if it is not in this change.
     pub(crate) fn find_base_id(&self, index: usize) -> Option<VersionId> {
         match self.options.bases.get(index) {
@@ -261,6 +267,8 @@ impl History {
             let (sent, stored) = (self.get_entry(version.id), &version.entry);
             (&sent.path, &sent.parents, &sent.copied_from)
                 == (&stored.path, &stored.parents, &stored.copied_from)
+                && self.get_intent(version.id).get_origin(sent) == stored.origin
+                && (!version.stamp.is_forced || self.get_intent(version.id).options.saver.is_none())
                 && sent
                     .content
                     .as_ref()
@@ -272,6 +280,8 @@ impl History {
                 Checker::Durability,
                 format!("intent={index} differs from {version:?}"),
             );
+        } else if version.file_id != self.compute_file_id(version.id) {
+            report_violation(Checker::Convergence, format!("file_id is wrong in {version:?}"));
         }
     }
 
@@ -280,6 +290,10 @@ impl History {
     pub fn get_entry(&self, id: VersionId) -> &IntentEntry {
         let (intent_index, entry_index) = self.versions[&id];
         &self.intents[intent_index].intent.entries[entry_index]
+    }
+
+    pub fn get_intent(&self, id: VersionId) -> &Intent {
+        &self.intents[self.versions[&id].0].intent
     }
 
     pub fn get_change_id(&self, id: VersionId) -> ChangeId {

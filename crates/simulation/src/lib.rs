@@ -10,6 +10,7 @@ mod content_disks;
 mod depot_log;
 mod disk_faults;
 mod faults;
+mod file_ids;
 mod full_sites;
 mod history;
 mod inspection;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_model::{ChangeId, CopySource, FilePath, LockOwner, Name, Version, VersionId};
+use deltastore_model::{
+    ChangeId, CopySource, FilePath, LockOwner, Name, Origin, Version, VersionId,
+};
 use miniz_oxide::deflate::compress_to_vec_zlib;
 use miniz_oxide::inflate::decompress_to_vec_zlib;
 use tokio::time::{Instant, sleep, timeout};
@@ -63,7 +65,7 @@ impl Client {
             }
             let (world, machine, depot) = (&self.world, self.draw_machine(), self.draw_depot());
             let path = self.draw_path(&depot);
-            match if draw_bool(self.workload.edit_probability) { 0 } else { draw_in(0..14) } {
+            match if draw_bool(self.workload.edit_probability) { 0 } else { draw_in(0..15) } {
                 0 => {
                     let parents = self.draw_parents(&path).await;
                     self.save_unlocked(vec![self.create_edit(path, parents)], Vec::new()).await;
@@ -80,6 +82,7 @@ impl Client {
                 9 => drop(world.read_log(&machine, &path).await),
                 10 => drop(world.list_files(&machine, "").await),
                 11 => self.save_as(&depot).await,
+                12 => self.rename_file(path, self.draw_path(&depot)).await,
                 _ => {
                     let (depot, previous) =
                         checkout.map_or((depot, None), |(depot, previous)| (depot, Some(previous)));
@@ -192,11 +195,36 @@ impl Client {
         self.save_unlocked(entries, bases).await;
     }
 
+    /// Renames a version of `path`, with or without an origin, and deletes or replaces that path.
+    async fn rename_file(&self, path: FilePath, new_path: FilePath) {
+        let mut old = self.draw_entry(path.clone()).await;
+        let Some(&id) = old.parents.first().filter(|_| path != new_path) else { return };
+        let Some(content) = self.world.history.lock().get_entry(id).content.clone() else { return };
+        if draw_bool(0.7) {
+            (old.content, old.copied_from) = (None, None);
+        }
+        let mut origins = BTreeMap::new();
+        if draw_bool(0.5) {
+            origins.insert(new_path.get_folded().into(), Origin::Rename);
+            let origin = if old.copied_from.is_some() { Origin::Copy } else { Origin::New };
+            origins.extend(old.content.as_ref().map(|_| (path.get_folded().into(), origin)));
+        }
+        let (parents, copied_from) =
+            (self.draw_parents(&new_path).await, Some(CopySource { path, id }));
+        let new = IntentEntry { path: new_path, parents, content: Some(content), copied_from };
+        self.save_entries(vec![old, new], IntentOptions { origins, ..Default::default() }).await;
+    }
+
     /// Saves as a user who holds no lock, and sometimes forces the save.
     async fn save_unlocked(&self, entries: Vec<IntentEntry>, bases: Vec<NamedBase>) {
         let saver =
             draw_bool(0.6).then(|| Saver { owner: draw_owner(), grant: None, releases: false });
-        self.save_entries(entries, IntentOptions { saver, bases, ..Default::default() }).await;
+        let draw_origin = |entry: &IntentEntry| {
+            Some((entry.path.get_folded().into(), self.world.history.lock().draw_origin(entry)?))
+        };
+        let origins = entries.iter().filter_map(draw_origin).collect();
+        self.save_entries(entries, IntentOptions { saver, bases, origins, ..Default::default() })
+            .await;
     }
 
     /// Saves with retries through any node, sometimes overlapping or abandoned, and then reads
