@@ -173,6 +173,16 @@ pub enum SaveSource {
     Upload(Upload),
 }
 
+impl SaveSource {
+    pub fn get_copy_source(&self) -> Option<&CopySource> {
+        match self {
+            Self::Deletion => None,
+            Self::Copy(source) => Some(source),
+            Self::Upload(upload) => upload.copied_from.as_ref(),
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct Upload {
     pub input: UploadInput,
@@ -272,24 +282,17 @@ fn plan_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
         message: request.message.as_str().into(),
         authored_time_us: None,
     };
-    let placeholder = Some(Content { hash: ContentHash::default(), size: 0 });
-    let convert_entry = |entry: &SaveEntry| {
-        let (content, copied_from) = match &entry.source {
-            SaveSource::Deletion => (None, None),
-            SaveSource::Copy(source) => (placeholder, Some(source.clone())),
-            SaveSource::Upload(upload) => (placeholder, upload.copied_from.clone()),
-        };
-        Entry {
-            path: entry.path.clone(),
-            parents: entry.parents.clone(),
-            content,
-            storage_key: Default::default(),
-            copied_from,
-            attributes: entry.attributes.clone().into(),
-            origin: entry.origin,
-            source_file_id: None,
-            shelf_target: None,
-        }
+    let placeholder = Content { hash: ContentHash::default(), size: 0 };
+    let convert_entry = |entry: &SaveEntry| Entry {
+        path: entry.path.clone(),
+        parents: entry.parents.clone(),
+        content: (!matches!(entry.source, SaveSource::Deletion)).then_some(placeholder),
+        storage_key: Default::default(),
+        copied_from: entry.source.get_copy_source().cloned(),
+        attributes: entry.attributes.clone().into(),
+        origin: entry.origin,
+        source_file_id: None,
+        shelf_target: None,
     };
     Change::new(header, request.entries.iter().map(convert_entry).collect())?;
     let plan_upload = |(index, entry): (usize, &SaveEntry)| match &entry.source {

@@ -12,7 +12,7 @@ use deltastore_client::{
 use deltastore_model::api::TagRequest;
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
 use deltastore_model::{
-    ChangeId, ContentHash, GIT_MERGE_ATTRIBUTE, MERGE_TIME_ATTRIBUTE, OperationMark,
+    ChangeId, ContentHash, GIT_MERGE_ATTRIBUTE, MERGE_TIME_ATTRIBUTE, OperationMark, Origin,
     hash_import_prefix,
 };
 use deltastore_system::run_blocking;
@@ -189,13 +189,24 @@ impl Writer<'_> {
             let node = &history.nodes[index];
             let mut attributes = attributes.clone();
             attributes.extend(get_file_mode(node).to_attributes());
-            let mut parents: Vec<_> =
-                history.list_stored_heads(&node.parents).iter().map(|head| head.id).collect();
+            let heads = history.list_stored_heads(&node.parents);
+            let mut parents = Vec::from_iter(heads.iter().map(|head| head.id));
             if parents.is_empty() {
                 parents.extend(history.foreign_deletions.get(node.path.get_folded()));
             }
             let source = self.create_source(history, node, checkout);
-            SaveEntry { path: node.path.clone(), parents, attributes, source, origin: None }
+            let has_live_parent = heads.iter().any(|head| head.reference.is_some());
+            let origin = match source.get_copy_source() {
+                _ if node.blob.is_none() => None,
+                None if has_live_parent => Some(Origin::Edit),
+                None => Some(Origin::New),
+                Some(_) if checkout.paths.contains_key(history.get_git_path(node)) => {
+                    Some(Origin::Copy)
+                }
+                // The source is this file in the import of another branch.
+                Some(_) => Some(Origin::Merge),
+            };
+            SaveEntry { path: node.path.clone(), parents, attributes, source, origin }
         };
         let mut request = SaveRequest {
             idempotency_key: format_idempotency_key(&commit.id, change_index, &history.prefix),
@@ -204,6 +215,7 @@ impl Writer<'_> {
             time: Some(convert_time(commit.time_s)),
             entries: nodes.iter().map(create_entry).collect(),
         };
+        mark_renames(&mut request.entries);
         let id = format!("{:.16}{prefix_hash}", commit.id);
         if change_index + 1 < step.changes.len() {
             request.set_operation_mark(OperationMark::Part(id));
@@ -233,6 +245,22 @@ impl Writer<'_> {
                 let input = UploadInput::File(file.clone());
                 SaveSource::Upload(Upload { input, base, copied_from, expected_hash: None })
             }
+        }
+    }
+}
+
+/// Makes the last copy of each version that `entries` delete its rename, as git does.
+fn mark_renames(entries: &mut [SaveEntry]) {
+    let deletions = entries.iter().filter(|entry| matches!(entry.source, SaveSource::Deletion));
+    let mut deleted_parents: HashMap<_, _> = deletions
+        .map(|entry| (entry.path.get_folded().to_owned(), entry.parents.clone()))
+        .collect();
+    for entry in entries.iter_mut().rev().filter(|entry| entry.origin == Some(Origin::Copy)) {
+        let Some(source) = entry.source.get_copy_source() else { continue };
+        let key = source.path.get_folded();
+        if deleted_parents.get(key).is_some_and(|parents| parents.contains(&source.id)) {
+            deleted_parents.remove(key);
+            entry.origin = Some(Origin::Rename);
         }
     }
 }

@@ -426,6 +426,12 @@ fn renames_and_copies_name_their_sources() {
         assert_eq!(head["storage_key"], source_head["storage_key"]);
     }
     assert!(bob.get_heads("empty2")[0]["copied_from"].is_null());
+    let paths = ["empty2", "edited", "renamed", "edited2"];
+    assert_eq!(
+        paths.map(|path| bob.get_heads(path)[0]["origin"].clone()),
+        ["new", "edit", "rename", "copy"]
+    );
+    assert_eq!(bob.get_heads("renamed")[0]["file_id"], bob.get_heads("moved")[0]["file_id"]);
 }
 
 #[test]
