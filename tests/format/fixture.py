@@ -13,6 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -29,6 +30,7 @@ COMPRESSED_PATHS = ("art/scene.gz", "art/scene.zst")
 TEXTURE_PATH = "art/wall.raw"
 SAVE_AS_PATHS = ("maps/castle.bin", "maps/castle_v2.bin")
 PURGED_PATH = "keys/config"
+ORIGIN_PATHS = ("rigs/main/a", "rigs/main/b", "rigs/main/c", "rigs/next/b")
 PURGED_INDEXES = (0, 2)
 PURGED_SECRET = Random(4).randbytes(200)
 
@@ -51,6 +53,13 @@ class Cluster:
         if result.returncode not in (0, 3):
             raise RuntimeError(f"{command} failed: {result.stdout!r} {result.stderr!r}")
         return json.loads(result.stdout)
+
+    def post_json(self, target: str, body: Any) -> Any:
+        headers = {"Authorization": f"Bearer {self.manifest['token']}"}
+        url = self.manifest["nodes"][0]["url"] + target
+        request = urllib.request.Request(url, json.dumps(body).encode(), headers)
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
+            return json.load(reply)
 
     def save_file(self, path: str, content: bytes, *parents: str) -> str:
         source = self.directory / "source"
@@ -140,6 +149,33 @@ def save_purge(cluster: Cluster) -> None:
     cluster.run_command("cluster", "status", "--wait", str(START_TIMEOUT_S))
 
 
+def save_origins(cluster: Cluster) -> None:
+    """Save a version of each origin, and force the last past a lock."""
+    a, b, c, merged = ORIGIN_PATHS
+
+    def save_entries(*entries: dict[str, Any], query: str = "") -> str:
+        reply = cluster.post_json(f"/v1/changes{query}", {"entries": entries})
+        return str(reply["versions"][-1]["id"])
+
+    def create_entry(path: str, origin: str, source: tuple[str, str], *parents: str) -> Any:
+        version = {"path": source[0], "id": source[1]}
+        content = {"base": {"version": version}} if origin in ("new", "edit") else {"copy": version}
+        return {"path": path, "origin": origin, "source": content, "parents": parents}
+
+    first = cluster.save_file(a, b"rig")
+    root = save_entries(create_entry(a, "new", (a, first), first))
+    edit = save_entries(create_entry(a, "edit", (a, root), root))
+    deletion = {"path": a, "parents": [edit], "source": "deletion"}
+    renamed = save_entries(deletion, create_entry(b, "rename", (a, edit)))
+    save_entries(create_entry(c, "copy", (b, renamed)))
+    save_entries(create_entry(merged, "merge", (b, renamed)))
+    cluster.run_command("clone", "rigs", str(cluster.directory / "rigs"))
+    cluster.run_command("lock", "main/b", cwd=cluster.directory / "rigs")
+    save_entries(
+        create_entry(b, "restore", (a, root), renamed), query="?force=true&workspace=other"
+    )
+
+
 def read_decisions(cluster: Cluster) -> list[Any]:
     """Return what the depot log has decided about the files of save_assets."""
     return [cluster.run_command(command, "art")[command] for command in ("changes", "locks")]
@@ -193,14 +229,19 @@ def create_fixture(binary: str, output_directory: Path) -> None:
                 save_history(cluster)
                 save_assets(cluster)
                 save_as_new_file(cluster)
+                save_origins(cluster)
                 save_purge(cluster)
                 paths = (*PATHS, *COMPRESSED_PATHS, TEXTURE_PATH, *SAVE_AS_PATHS, PURGED_PATH)
-                logs = read_logs(cluster, 0, paths)
+                logs = read_logs(cluster, 0, (*paths, *ORIGIN_PATHS))
                 for stem, value in (("versions", logs), ("decisions", read_decisions(cluster))):
                     text = json.dumps(value, separators=(",", ":"))
                     (output_directory / f"{stem}.json").write_text(text + "\n")
         for node_name in NODE_NAMES:
-            shutil.copytree(Path(name, node_name, "data"), output_directory / node_name)
+            # A fixture runs under new keys.
+            ignore = shutil.ignore_patterns("*.owner", "reserved-space")
+            shutil.copytree(
+                Path(name, node_name, "data"), output_directory / node_name, ignore=ignore
+            )
 
 
 if __name__ == "__main__":
