@@ -198,22 +198,25 @@ impl Entry {
     }
 }
 
-/// Returns the input of a change's id. Each optional section has a tag, and is left out if it is empty.
+/// Returns the input of a change's id, unless it exceeds the limit. Each optional section has a tag,
+/// and is left out if it is empty.
 fn encode_hashed_fields(
     header: &ChangeHeader,
     entries: &[Entry],
     merge: Option<&BranchMerge>,
-) -> Vec<u8> {
+) -> Result<Vec<u8>> {
     let mut bytes = encode_fields(&(header.compute_hashed_fields(), entries.len()));
     for Entry { path, parents, content, storage_key, copied_from, attributes, .. } in entries {
         let fields = (path.as_str(), parents, content, storage_key, copied_from, attributes);
         bytes = append_fields(bytes, &fields);
     }
+    let origin_start = bytes.len();
     if entries.iter().any(|entry| entry.origin.is_some()) {
         bytes.push(1);
         let origins = entries.iter().map(|entry| (entry.origin, entry.source_file_id));
         bytes = origins.fold(bytes, |bytes, origin| append_fields(bytes, &origin));
     }
+    let origin_byte_count = bytes.len() - origin_start;
     if let Some(merge) = merge {
         bytes = append_fields(bytes, &(2_u8, merge));
     }
@@ -222,7 +225,8 @@ fn encode_hashed_fields(
         let targets = entries.iter().map(Entry::get_target);
         bytes = targets.fold(bytes, |bytes, target| append_fields(bytes, &target));
     }
-    bytes
+    check_limit("change_bytes", bytes.len() - origin_byte_count, CHANGE_BYTES_MAX)?;
+    Ok(bytes)
 }
 
 impl Change {
@@ -259,8 +263,7 @@ impl Change {
         check_shelf(&entries)?;
         entries.iter().try_for_each(Entry::check_origin)?;
         check_renames(&entries)?;
-        let encoding = encode_hashed_fields(&header, &entries, merge.as_deref());
-        check_limit("change_bytes", encoding.len(), CHANGE_BYTES_MAX)?;
+        let encoding = encode_hashed_fields(&header, &entries, merge.as_deref())?;
         Ok(Self {
             id: blake3::hash(&encoding).into(),
             header,

@@ -9,7 +9,8 @@ pub const AUTHOR_BYTES_MAX: usize = 256;
 /// The sum of the names and values of one version's attributes.
 pub const ATTRIBUTE_BYTES_MAX: usize = 1024;
 pub const CHANGE_ENTRY_COUNT_MAX: usize = 100_000;
-/// The encoded size of the records of one change.
+/// The encoded size of the records of one change. Origins add at most 19 bytes to an entry, and do
+/// not count, so that any valid change has room for them.
 pub const CHANGE_BYTES_MAX: usize = 48 << 20;
 pub const PAGE_ENTRY_COUNT_MAX: usize = 10_000;
 /// The predecessors in the headers of one request.

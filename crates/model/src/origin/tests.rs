@@ -143,3 +143,16 @@ fn origins_of_a_shelf_refer_to_its_targets() {
     let visible = Entry { path: FilePath::parse("d/c").unwrap(), ..shelf.get_entries()[2].clone() };
     assert!(Change::new(create_header(), vec![visible]).is_err());
 }
+
+#[test]
+fn origins_do_not_count_toward_the_size_of_a_change() {
+    const ENTRY_BYTES: usize = 1024;
+    let create_change = |entry_count: usize, origin| {
+        // The other fields have 47 bytes.
+        let create = |index| Entry { origin, ..create_entry(&format!("d/{index:0975}")) };
+        Change::new(create_header(), (0..entry_count).map(create).collect())
+    };
+    let entry_count = crate::limits::CHANGE_BYTES_MAX / ENTRY_BYTES;
+    assert_eq!(create_change(entry_count, None).unwrap_err().code, ErrorCode::TooLarge);
+    assert!(create_change(entry_count - 1, Some(Origin::New)).is_ok());
+}
