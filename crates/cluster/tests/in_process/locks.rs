@@ -45,6 +45,11 @@ async fn start_wan_cluster() -> Arc<Fixture> {
     fixture
 }
 
+fn create_deletion(path: FilePath) -> EntryRequest {
+    let source = EntrySource::Deletion;
+    EntryRequest { path, parents: vec![], attributes: Default::default(), source, origin: None }
+}
+
 #[tokio::test(start_paused = true)]
 async fn lock_takes_two_round_trips_after_a_pause_and_while_changes_are_numbered() {
     let fixture = start_wan_cluster().await;
@@ -80,14 +85,7 @@ async fn lock_check_adds_no_round_trip_to_an_allowed_save_and_refuses_an_unknown
             files: vec![(path.clone(), grant)],
             is_forced: false,
         };
-        let (path, source) = (path.clone(), EntrySource::Deletion);
-        let entry = EntryRequest {
-            path,
-            parents: vec![],
-            attributes: Default::default(),
-            source,
-            origin: None,
-        };
+        let entry = create_deletion(path.clone());
         let header = ChangeHeader { message: format!("{node} {user}").into(), ..create_header() };
         let (node, start_time) = (fixture.get_node(node), Instant::now());
         let outcome = node.save_unless_locked(header, Default::default(), vec![entry], Some(check));
@@ -105,6 +103,25 @@ async fn lock_check_adds_no_round_trip_to_an_allowed_save_and_refuses_an_unknown
 }
 
 #[tokio::test(start_paused = true)]
+async fn forced_save_takes_a_second_round_trip_only_if_it_passes_a_lock() {
+    let fixture = start_wan_cluster().await;
+    let path = FilePath::parse("game/levels/0/0.umap").unwrap();
+    for (user, expected) in [("artist", (false, 1)), ("other", (true, 2))] {
+        let files = vec![(path.clone(), None)];
+        let check = Some(LockCheck { user: user.into(), workspace: None, files, is_forced: true });
+        let header = ChangeHeader { author: user.into(), ..create_header() };
+        let (node, entries) = (fixture.get_node("a1"), vec![create_deletion(path.clone())]);
+        let start_time = Instant::now();
+        let outcome = node.save_unless_locked(header, Default::default(), entries, check).await;
+        let round_trip_count = start_time.elapsed().div_duration_f64(ROUND_TRIP) as u32;
+        assert_eq!(
+            (outcome.unwrap().unwrap()[0].version.stamp.is_forced, round_trip_count),
+            expected
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn replica_that_missed_a_lock_refuses_the_save_too() {
     const LOG_REQUEST_KINDS: std::ops::RangeInclusive<u8> = 22..=23;
     let fixture = start_wan_cluster().await;
@@ -115,14 +132,7 @@ async fn replica_that_missed_a_lock_refuses_the_save_too() {
         let path = FilePath::parse(&format!("game/levels/{}/0.umap", 3 * index)).unwrap();
         let files = vec![(path.clone(), None)];
         let check = LockCheck { user: "other".into(), workspace: None, files, is_forced: false };
-        let source = EntrySource::Deletion;
-        let entry = EntryRequest {
-            path,
-            parents: vec![],
-            attributes: Default::default(),
-            source,
-            origin: None,
-        };
+        let entry = create_deletion(path);
         let node = fixture.get_node(name);
         let outcome =
             node.save_unless_locked(create_header(), Default::default(), vec![entry], Some(check));
@@ -145,13 +155,9 @@ async fn delete_files(
     let files = paths().map(|path| (path, grant)).collect();
     let check = LockCheck { user: user.into(), workspace: None, files, is_forced: false };
     let releases = paths().filter_map(|path| Some((path, grant?))).collect();
-    let create_entry = |path| {
-        let source = EntrySource::Deletion;
-        EntryRequest { path, parents: vec![], attributes: Default::default(), source, origin: None }
-    };
     let header = ChangeHeader { author: user.into(), message: node.into(), ..create_header() };
     let directives = LogDirectives { releases, ..Default::default() };
-    let (node, entries) = (fixture.get_node(node), paths().map(create_entry).collect());
+    let (node, entries) = (fixture.get_node(node), paths().map(create_deletion).collect());
     node.save_unless_locked(header, directives, entries, Some(check)).await.unwrap().is_ok()
 }
 
