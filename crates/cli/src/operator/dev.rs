@@ -1,6 +1,5 @@
 //! `deltastore dev`: a cluster on one machine.
 
-use std::collections::HashSet;
 use std::fmt::Write;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -49,7 +48,7 @@ pub struct DevArguments {
     /// The emulated round trip between sites
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=2000))]
     wan_rtt_ms: u32,
-    /// The emulated bandwidth from each node to each other site; 0 is unlimited
+    /// The emulated bandwidth from each node to all other sites together; 0 is unlimited
     #[arg(long, default_value_t = 0)]
     wan_mbit_s: u32,
     /// Set a value of every node.toml for this run, such as content_cache_bytes=0 or
@@ -99,10 +98,8 @@ fn share_machine(node_count: usize) -> Table {
     }
 }
 
-/// A node sends each save to all other sites, so their links are emulated as one.
-fn emulate_wan(config: &mut Table, arguments: &DevArguments, site_count: usize) {
-    let wan_rtt_ms = arguments.wan_rtt_ms;
-    let wan_mbit_s = i64::from(arguments.wan_mbit_s) * (site_count as i64 - 1);
+fn emulate_wan(config: &mut Table, arguments: &DevArguments) {
+    let DevArguments { wan_rtt_ms, wan_mbit_s, .. } = *arguments;
     let transport = toml::toml! {
         [transport]
         emulated_wan_rtt_ms = wan_rtt_ms
@@ -118,7 +115,7 @@ fn create_topology(
     let node_count = usize::from(arguments.sites) * usize::from(arguments.nodes_per_site);
     let mut topology = Topology { config: share_machine(node_count), ..Topology::default() };
     // A node that is added while the cluster runs takes its settings from the topology alone.
-    emulate_wan(&mut topology.config, arguments, arguments.sites.into());
+    emulate_wan(&mut topology.config, arguments);
     for (index, ports) in ports.reserve_free_ports(2 * node_count)?.chunks(2).enumerate() {
         let site = char::from(b'a' + (index / usize::from(arguments.nodes_per_site)) as u8);
         topology.nodes.push(NodeSpecification {
@@ -161,8 +158,7 @@ fn open_cluster(
 /// Rewrites each `node.toml` from the topology and the arguments.
 fn write_configs(arguments: &DevArguments, cluster: &mut ClusterDirectory) -> anyhow::Result<()> {
     let config = &mut cluster.topology.config;
-    let sites: HashSet<_> = cluster.topology.nodes.iter().map(|node| &node.site).collect();
-    emulate_wan(config, arguments, sites.len());
+    emulate_wan(config, arguments);
     arguments.overrides.iter().for_each(|table| merge_tables(config, table));
     for node in &cluster.topology.nodes {
         let check = cluster.topology.create_config(node);

@@ -78,7 +78,7 @@ pub struct ClusterOptions {
     /// The round trip between sites: added to a started cluster, and part of the save limit
     #[arg(long, global = true, default_value_t = 0)]
     pub wan_rtt_ms: u64,
-    /// The bandwidth between sites: set for a started cluster, and part of the save limit [default: unlimited]
+    /// The bandwidth from a node to all other sites: set for a started cluster, and part of the save limit [default: unlimited]
     #[arg(long, global = true)]
     pub wan_mbit_s: Option<f64>,
     /// The measured bandwidth from a client to its site. Each limit gains the time of its necessary bytes [default: unlimited]

@@ -83,7 +83,9 @@ impl Processes {
         command.args(["--sites", &options.sites.to_string()]);
         command.args(["--nodes-per-site", &options.nodes_per_site.to_string()]);
         command.args(["--wan-rtt-ms", &options.wan_rtt_ms.to_string()]);
-        command.args(options.wan_mbit_s.map(|mbit_s| format!("--wan-mbit-s={mbit_s}")));
+        // Up to release 0.3.1, `dev` multiplies `--wan-mbit-s` by the number of other sites.
+        let format_setting = |mbit_s| format!("--set=transport.emulated_wan_mbit_s={mbit_s}");
+        command.args(options.wan_mbit_s.map(format_setting));
         command.args(options.settings.iter().flat_map(|setting| ["--set", setting]));
         let dev = processes.spawn_process(command)?;
 
