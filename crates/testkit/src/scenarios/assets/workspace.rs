@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{Mode, OFlags};
 use tempfile::TempDir;
 use tokio::process::Command;
 use tokio::task::block_in_place;
@@ -23,8 +24,10 @@ pub fn create_prefix() -> String {
     format!("depot0/{:08x}/", fastrand::u32(..))
 }
 
+/// Keeps the access time, since on tmpfs a new one makes the next command hash the file again.
 pub fn hash_file(path: &Path) -> Result<blake3::Hash> {
-    let file = fs::File::open(path).with_context(|| format!("file={path:?}"))?;
+    let file = rustix::fs::open(path, OFlags::NOATIME | OFlags::CLOEXEC, Mode::empty());
+    let file = fs::File::from(file.with_context(|| format!("file={path:?}"))?);
     block_in_place(|| Ok(blake3::Hasher::new().update_reader(file)?.finalize()))
 }
 
@@ -39,6 +42,14 @@ impl Workspace {
         let workspace = Self { binary, environment, directory };
         fs::create_dir(workspace.get_path(""))?;
         Ok(workspace)
+    }
+
+    /// Sends later commands to another site.
+    pub fn set_site(&mut self, target: &Target, site_index: usize) -> Result<()> {
+        let variables = target.list_client_variables(site_index)?;
+        self.environment.retain(|old| variables.iter().all(|new| new.0 != old.0));
+        self.environment.extend(variables);
+        Ok(())
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {

@@ -29,6 +29,8 @@ type Tree = BTreeMap<String, (Lineage, usize)>;
 
 pub struct Artist {
     pub prefix: String,
+    /// The site of the last save, to which all workspaces send their commands.
+    context: Arc<Context>,
     /// New files are smaller than this.
     size_limit: u64,
     /// The names in `tree`, the most popular first.
@@ -41,19 +43,19 @@ pub struct Artist {
     bisector: (Workspace, Tree),
 }
 
+pub async fn run_command(workspace: &Workspace, arguments: &[&str]) -> Result<(), Failure> {
+    let result = workspace.run_command(arguments).await;
+    result.map(drop).map_err(|error| Failure::new(Failure::COMMAND_FAILED, format!("{error:#}")))
+}
+
 /// Runs a command, and records it.
-pub async fn measure_command(
+async fn measure_command(
     context: &Context,
     (kind, start_time, volume): (OperationKind, Instant, Volume),
     workspace: &Workspace,
     arguments: &[&str],
 ) -> Result<(), Failure> {
-    let run = async {
-        let result = workspace.run_command(arguments).await;
-        result
-            .map(drop)
-            .map_err(|error| Failure::new(Failure::COMMAND_FAILED, format!("{error:#}")))
-    };
+    let run = run_command(workspace, arguments);
     context.measure((Actor::Workspaces, kind), start_time, volume, run).await
 }
 
@@ -108,7 +110,7 @@ async fn measure_update(
 impl Artist {
     /// Saves `file_count` files, each at a random point of its history.
     pub async fn create(
-        context: &Context,
+        context: &Arc<Context>,
         name: &str,
         (file_count, size_limit): (usize, u64),
         rng: &mut Rng,
@@ -116,6 +118,7 @@ impl Artist {
         let create_workspace = || Workspace::new(&context.target, context.site_index);
         let mut artist = Self {
             prefix: format!("{}{name}/", context.own_prefix),
+            context: context.clone(),
             size_limit,
             names: Vec::new(),
             tree: Tree::new(),
@@ -138,7 +141,7 @@ impl Artist {
             artist.names.push(name);
         }
         artist.save_tree(context, &Tree::new(), Instant::now()).await?;
-        artist.bisect_changes(context, rng).await?;
+        artist.bisect_changes(rng).await?;
         Ok(artist)
     }
 
@@ -178,10 +181,9 @@ impl Artist {
         old_tree: &Tree,
         start_time: Instant,
     ) -> Result<(), Failure> {
-        // The time that the editor took to write the files is not the product's.
-        let start_time = start_time.max(Instant::now());
         let operation = (OperationKind::Save, start_time, compute_volume(old_tree, &self.tree));
-        let arguments = ["save", "-m", "edit", "--trust-parents", "--allow-mass-deletion"];
+        let mut arguments = vec!["save", "-m", "edit", "--allow-mass-deletion"];
+        arguments.extend((!context.checks_stale_edits).then_some("--trust-parents"));
         measure_command(context, operation, &self.author, &arguments).await?;
         let update = (&self.follower, old_tree, &self.tree);
         measure_update(context, OperationKind::Read, update, &["sync"]).await?;
@@ -200,15 +202,32 @@ impl Artist {
         Ok(())
     }
 
+    /// Hands the files to the follower, who continues at the site of `context` once it has them.
+    async fn move_to_site(&mut self, context: &Arc<Context>) -> anyhow::Result<()> {
+        let hashes = self.tree.values().map(|(lineage, index)| lineage.compute_hash(*index));
+        context.wait_for_heads(&self.prefix, &hashes.collect()).await?;
+        for workspace in [&mut self.author, &mut self.follower, &mut self.bisector.0] {
+            workspace.set_site(&context.target, context.site_index)?;
+        }
+        std::mem::swap(&mut self.author, &mut self.follower);
+        self.context = context.clone();
+        Ok(())
+    }
+
     /// Edits up to `file_count` files by popularity, and saves them at `start_time`. A new file replaces
     /// each one whose history has ended.
     pub async fn save_edits(
         &mut self,
-        context: &Context,
+        context: &Arc<Context>,
         (file_count, takes_locks): (usize, bool),
         start_time: Instant,
         rng: &mut Rng,
     ) -> anyhow::Result<()> {
+        if context.site_index != self.context.site_index {
+            self.move_to_site(context).await?;
+        }
+        // Waiting for earlier saves counts as latency, but the time to write the files does not.
+        let queue_delay = start_time.elapsed();
         let (old_tree, mut indexes) = (self.tree.clone(), std::collections::BTreeSet::new());
         while indexes.len() < file_count.min(self.names.len()) {
             indexes.insert(sample_zipf(rng, self.names.len()));
@@ -232,15 +251,13 @@ impl Artist {
             fs::remove_file(self.author.get_path(&old_name))?;
             self.tree.remove(&old_name);
         }
+        let start_time = start_time.max(Instant::now() - queue_delay);
         Ok(self.save_tree(context, &old_tree, start_time).await?)
     }
 
     /// Syncs the bisecting workspace to one of the recent changes.
-    pub async fn bisect_changes(
-        &mut self,
-        context: &Context,
-        rng: &mut Rng,
-    ) -> Result<(), Failure> {
+    pub async fn bisect_changes(&mut self, rng: &mut Rng) -> Result<(), Failure> {
+        let context = &self.context;
         let first_index = self.changes.len().saturating_sub(BISECTED_CHANGE_COUNT);
         let (change, tree) = &self.changes[rng.usize(first_index..self.changes.len())];
         let (update, change) = ((&self.bisector.0, &self.bisector.1, tree), change.to_string());
@@ -250,7 +267,8 @@ impl Artist {
         Ok(())
     }
 
-    pub async fn clone_tree(&self, context: &Context) -> anyhow::Result<()> {
+    pub async fn clone_tree(&self) -> anyhow::Result<()> {
+        let context = &self.context;
         let workspace = Workspace::new(&context.target, context.site_index)?;
         let (update, arguments) =
             ((&workspace, &Tree::new(), &self.tree), ["clone", &self.prefix, "."]);

@@ -1,16 +1,18 @@
 //! What the actors of one site share: clients, histories, the clock and the reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use deltastore_client::Client;
+use deltastore_model::ContentHash;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::lineage::Histories;
-use crate::cluster::{Failure, ReplayClient, Target};
+use crate::cluster::{Failure, ReplayClient, Target, wait_until};
 use crate::load::{LoadReport, OperationKind, Sample};
+use crate::scenarios::REPLICATION_TIMEOUT;
 
 pub const SAMPLE_COLUMNS: &str =
     "actor,kind,start_s,latency_ms,size,encoded_bytes,file_count,has_failed\n";
@@ -44,6 +46,13 @@ impl std::iter::Sum for Volume {
     }
 }
 
+pub struct Timing {
+    /// The intended start, from which `lag` and `latency` count.
+    pub start_time: Instant,
+    pub lag: Duration,
+    pub latency: Duration,
+}
+
 pub struct Recorder {
     /// The start of the load. Operations before it are not recorded.
     pub origin: OnceLock<Instant>,
@@ -67,6 +76,7 @@ pub struct Context {
     pub run_prefix: String,
     /// Holds the files that these actors save.
     pub own_prefix: String,
+    pub checks_stale_edits: bool,
 }
 
 pub fn create_wrong_answer(message: impl ToString) -> Failure {
@@ -85,7 +95,19 @@ impl Context {
         tokio::time::sleep_until(start_time).await;
         let lag = start_time.elapsed();
         let result = operation.await;
-        let (latency, recorder) = (start_time.elapsed(), &self.recorder);
+        let timing = Timing { start_time, lag, latency: start_time.elapsed() };
+        self.record_operation((actor, kind), timing, volume, result.as_ref().err().cloned());
+        result
+    }
+
+    pub fn record_operation(
+        &self,
+        (actor, kind): (Actor, OperationKind),
+        Timing { start_time, lag, latency }: Timing,
+        volume: Volume,
+        failure: Option<Failure>,
+    ) {
+        let recorder = &self.recorder;
         if let Some(origin) = recorder.origin.get() {
             let elapsed = start_time.saturating_duration_since(*origin);
             let phase_index = elapsed.div_duration_f64(recorder.phase_duration) as u32;
@@ -99,7 +121,7 @@ impl Context {
                 let (start_s, latency_ms) = (elapsed.as_secs_f64(), latency.as_secs_f64() * 1e3);
                 *rows.lock() += &format!(
                     "{actor:?},{kind:?},{start_s:.3},{latency_ms:.1},{size},{encoded_bytes},{file_count},{}\n",
-                    result.is_err()
+                    failure.is_some()
                 );
             }
             let sample = Sample {
@@ -109,7 +131,7 @@ impl Context {
                 lag,
                 size: volume.size,
                 changed_bytes: volume.encoded_bytes,
-                failure: result.as_ref().err().cloned(),
+                failure,
             };
             let mut reports = recorder.reports.lock();
             reports
@@ -117,7 +139,22 @@ impl Context {
                 .or_default()
                 .add_sample(sample, &self.target.options);
         }
-        result
+    }
+
+    /// Waits until this site lists exactly the heads with `expected_hashes` under `prefix`.
+    pub async fn wait_for_heads(
+        &self,
+        prefix: &str,
+        expected_hashes: &BTreeSet<ContentHash>,
+    ) -> anyhow::Result<()> {
+        wait_until(REPLICATION_TIMEOUT, || async {
+            let files = self.client.list_files(prefix, &Default::default()).await?.files;
+            let heads = files.iter().flat_map(|file| &file.heads);
+            let hashes = BTreeSet::from_iter(heads.filter_map(|head| head.hash));
+            anyhow::ensure!(hashes == *expected_hashes, "prefix={prefix} has hashes={hashes:?}");
+            Ok(())
+        })
+        .await
     }
 
     /// Records a failure that a check found after its operation was measured.

@@ -4,6 +4,7 @@ mod artist;
 mod context;
 mod farm;
 mod lineage;
+mod poller;
 pub mod recording;
 mod replayed_saves;
 mod site;
@@ -75,6 +76,9 @@ pub struct Arguments {
     morning_syncs: usize,
     #[arg(long, default_value_t = 2000)]
     morning_files: usize,
+    /// Let artists save without --trust-parents. Real histories have reversions, which `save` refuses
+    #[arg(long)]
+    checks_stale_edits: bool,
     /// Also write every operation to this CSV file
     #[arg(long, value_name = "FILE")]
     samples: Option<PathBuf>,
@@ -90,6 +94,7 @@ async fn create_context(
     (target, site_index): (&Arc<Target>, usize),
     (histories, recorder): (&Arc<Histories>, &Arc<Recorder>),
     (run_name, seed): (&str, u64),
+    checks_stale_edits: bool,
 ) -> Result<Arc<Context>> {
     let (nodes, run_prefix) = (&target.sites[site_index], format!("depot0/{run_name}/"));
     Ok(Arc::new(Context {
@@ -101,6 +106,7 @@ async fn create_context(
         recorder: recorder.clone(),
         own_prefix: format!("{run_prefix}{}-{seed}/", nodes[0].site),
         run_prefix,
+        checks_stale_edits,
     }))
 }
 
@@ -131,10 +137,11 @@ async fn wait_for_generators(
 }
 
 async fn run_site(
-    (context, site): (Arc<Context>, Site),
+    site: Site,
     arguments: &Arguments,
     (origin, rng): (Instant, Rng),
 ) -> Result<Arc<Farm>> {
+    let context = site.context.clone();
     let last_number = context.client.get_current_position(&context.run_prefix).await?.number;
     let farm = Arc::new(Farm::new(context, (arguments.edit_fetches, arguments.new_file_fetches)));
     let mut follower = JoinSet::new();
@@ -182,19 +189,20 @@ pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
     });
     let run_name = arguments.run_name.clone().unwrap_or_else(create_idempotency_key);
     let identity = (run_name.as_str(), bench.seed);
-    let preload_site = |site_index| {
-        let (target, rng) = ((&cluster.target, site_index), rng.fork());
-        let (shared, arguments) = ((&histories, &recorder), &arguments);
-        async move {
-            let context = create_context(target, shared, identity).await?;
-            anyhow::Ok((context.clone(), Site::preload(context, arguments, rng).await?))
-        }
+    let create_site_context = |site_index| {
+        let (target, shared) = ((&cluster.target, site_index), (&histories, &recorder));
+        create_context(target, shared, identity, arguments.checks_stale_edits)
+    };
+    let contexts = try_join_all((0..cluster.target.sites.len()).map(create_site_context)).await?;
+    let preload_site = |index: usize| {
+        let pair = (contexts[index].clone(), contexts[(index + 1) % contexts.len()].clone());
+        Site::preload(pair, &arguments, rng.fork())
     };
     let preload_start = Instant::now();
     let sites = try_join_all((0..cluster.target.sites.len()).map(preload_site)).await?;
     bench.results.add_figure("preload s", preload_start.elapsed().as_secs_f64());
     if arguments.generators > 1 {
-        wait_for_generators(&sites[0].0, identity, arguments.generators).await?;
+        wait_for_generators(&contexts[0], identity, arguments.generators).await?;
     } else {
         cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
     }

@@ -16,8 +16,11 @@ use tokio::time::Instant;
 
 use super::context::{Actor, Context, Volume, create_wrong_answer};
 use super::lineage::Lineage;
-use crate::cluster::{Failure, LibraryClient, PreparedRequest, SaveRequest, encode_path};
+use crate::cluster::{
+    Failure, LibraryClient, PreparedRequest, SaveRequest, encode_path, wait_until,
+};
 use crate::load::OperationKind;
+use crate::scenarios::REPLICATION_TIMEOUT;
 
 const STAGE_CONCURRENCY: usize = 16;
 const CONFLICT_SHARE: f64 = 0.01;
@@ -30,6 +33,8 @@ pub struct ReplayedFile {
     version_index: usize,
     /// The version with `version_index`, and then a concurrent one if there is a conflict.
     heads: Vec<VersionId>,
+    /// The site that is known to have `heads`.
+    site_index: usize,
 }
 
 async fn send_for_json<T: DeserializeOwned>(
@@ -64,7 +69,27 @@ impl ReplayedFile {
         let version = context.measure(SAVE, Instant::now(), volume, save).await?;
         context.record_saved_version(volume.size, true);
         let path = FilePath::parse(&path).expect("the path was saved");
-        Ok(Self { lineage, path, version_index: 0, heads: vec![version.id] })
+        Ok(Self {
+            lineage,
+            path,
+            version_index: 0,
+            heads: vec![version.id],
+            site_index: context.site_index,
+        })
+    }
+
+    /// Waits until the site of `context` has the heads, as an artist there would before an edit.
+    pub async fn move_to_site(&mut self, context: &Context) -> anyhow::Result<()> {
+        if std::mem::replace(&mut self.site_index, context.site_index) == context.site_index {
+            return Ok(());
+        }
+        wait_until(REPLICATION_TIMEOUT, || async {
+            let heads = context.client.get_heads(&self.path).await?.heads;
+            let has_head = |id| heads.iter().any(|head| head.id == id);
+            anyhow::ensure!(self.heads.iter().copied().all(has_head), "heads={heads:?}");
+            Ok(())
+        })
+        .await
     }
 
     pub fn has_next_version(&self) -> bool {

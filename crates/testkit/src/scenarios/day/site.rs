@@ -4,21 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use deltastore_model::ContentHash;
 use fastrand::Rng;
-use futures::future::{BoxFuture, join, join_all};
+use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::Arguments;
-use super::artist::{Artist, measure_command};
-use super::context::{Actor, Context, Volume, create_wrong_answer};
+use super::artist::Artist;
+use super::context::{Actor, Context};
+use super::poller::Poller;
 use super::replayed_saves::{ReplayedFile, save_edits, save_locked_edits};
 use crate::cluster::Failure;
 use crate::load::OperationKind;
-use crate::scenarios::assets::workspace::{Workspace, hash_file};
 use crate::workload::sample_zipf;
 
 /// Locks are taken, and editors start to write, this long before a save.
@@ -27,6 +26,8 @@ pub const LEAD: Duration = Duration::from_secs(1);
 const CHANGE_SHAPES: [(f64, f64, f64); 3] =
     [(0.8, 1.0, 1.0), (0.19, 2.0, 10.0), (0.01, 10.0, 200.0)];
 const LOCKED_SHARE: f64 = 0.2;
+/// The share of the changes to a site's files that are saved at the next site.
+const REMOTE_SHARE: f64 = 0.25;
 const ARTIST_FILE_COUNT: usize = 8;
 /// The polling clients sync a directory of files below this size.
 const POLLED_FILE_SIZE_LIMIT: u64 = 1_000_000;
@@ -39,11 +40,13 @@ type Pool<T> = Vec<Arc<Mutex<Option<T>>>>;
 type Lease<T> = OwnedMutexGuard<Option<T>>;
 
 pub struct Site {
-    context: Arc<Context>,
+    pub context: Arc<Context>,
+    /// The next site that this generator drives, or else this one.
+    remote_context: Arc<Context>,
     /// The most popular first.
     files: Pool<ReplayedFile>,
     artists: Pool<Artist>,
-    polling_workspaces: Pool<Workspace>,
+    pollers: Pool<Poller>,
 }
 
 fn sample_file_count(rng: &mut Rng) -> usize {
@@ -67,6 +70,17 @@ fn compute_mean_file_count() -> f64 {
 fn lease_item<T>(pool: &Pool<T>, mut sample_index: impl FnMut(usize) -> usize) -> Option<Lease<T>> {
     let draw_count = if pool.is_empty() { 0 } else { DRAW_COUNT_MAX };
     (0..draw_count).find_map(|_| pool[sample_index(pool.len())].clone().try_lock_owned().ok())
+}
+
+/// Like `lease_item`, but waits for an item if none is idle.
+async fn wait_for_item<T>(
+    pool: &Pool<T>,
+    mut sample_index: impl FnMut(usize) -> usize,
+) -> Option<Lease<T>> {
+    match lease_item(pool, &mut sample_index) {
+        None if !pool.is_empty() => Some(pool[sample_index(pool.len())].clone().lock_owned().await),
+        lease => lease,
+    }
 }
 
 async fn create_pool<T, F: Future<Output = Result<T>>>(
@@ -99,7 +113,7 @@ async fn run_arrivals(
 impl Site {
     /// Saves the files that exist before the load, each up to a random point of its history.
     pub async fn preload(
-        context: Arc<Context>,
+        (context, remote_context): (Arc<Context>, Arc<Context>),
         arguments: &Arguments,
         mut rng: Rng,
     ) -> Result<Self> {
@@ -128,13 +142,9 @@ impl Site {
         };
         let artists = create_pool(arguments.artists.get(), create_artist).await?;
         let prefix = &artists[0].lock().await.as_ref().expect("nothing has failed").prefix.clone();
-        let create_polling_workspace = |_| async {
-            let workspace = Workspace::new(&context.target, context.site_index)?;
-            workspace.run_command(&["clone", prefix, "."]).await.map(|_| workspace)
-        };
         let count = POLLING_WORKSPACE_COUNT.min(arguments.clients);
-        let polling_workspaces = create_pool(count, create_polling_workspace).await?;
-        Ok(Self { context, files, artists, polling_workspaces })
+        let pollers = create_pool(count, |_| Poller::create(&context, prefix)).await?;
+        Ok(Self { context, remote_context, files, artists, pollers })
     }
 
     pub async fn run_load(self: Arc<Self>, arguments: &Arguments, origin: Instant, mut rng: Rng) {
@@ -153,8 +163,11 @@ impl Site {
         tokio::join!(saves, polls, builds);
     }
 
-    fn lease_artist(&self, rng: &mut Rng) -> Option<Lease<Artist>> {
-        lease_item(&self.artists, |count| rng.usize(..count)).filter(|lease| lease.is_some())
+    /// Returns `None` for an artist who has stopped.
+    async fn lease_artist(&self, rng: &mut Rng) -> Option<Lease<Artist>> {
+        wait_for_item(&self.artists, |count| rng.usize(..count))
+            .await
+            .filter(|lease| lease.is_some())
     }
 
     /// The state of an artist is unknown after a failure, so the artist stops.
@@ -172,29 +185,31 @@ impl Site {
         let (file_count, takes_locks) = (sample_file_count(&mut rng), rng.f64() < LOCKED_SHARE);
         let is_small = file_count <= ARTIST_FILE_COUNT || self.files.is_empty();
         let uses_workspace = rng.f64() < workspace_share && is_small;
-        match uses_workspace.then(|| self.lease_artist(&mut rng)).flatten() {
+        let context = if rng.f64() < REMOTE_SHARE { &self.remote_context } else { &self.context };
+        let lease = if uses_workspace { self.lease_artist(&mut rng).await } else { None };
+        match lease {
             Some(mut lease) => {
                 let artist = lease.as_mut().expect("the lease has an artist");
                 let shape = (file_count, takes_locks);
-                let result = artist.save_edits(&self.context, shape, start_time, &mut rng).await;
+                let result = artist.save_edits(context, shape, start_time, &mut rng).await;
                 self.finish_artist_task(lease, result).await;
             }
-            None => self.replay_change(file_count, takes_locks, start_time, rng).await,
+            None => self.replay_change(context, (file_count, takes_locks), start_time, rng).await,
         }
     }
 
     async fn replay_change(
         &self,
-        file_count: usize,
-        takes_locks: bool,
+        context: &Arc<Context>,
+        (file_count, takes_locks): (usize, bool),
         start_time: Instant,
         mut rng: Rng,
     ) {
-        let context = &*self.context;
-        let lease_file = |_| lease_item(&self.files, |count| sample_zipf(&mut rng, count));
-        let leases = Vec::from_iter((0..file_count).filter_map(lease_file));
+        let mut sample_index = |count| sample_zipf(&mut rng, count);
+        let mut leases = Vec::from_iter(wait_for_item(&self.files, &mut sample_index).await);
+        leases.extend((1..file_count).filter_map(|_| lease_item(&self.files, &mut sample_index)));
         if leases.is_empty() {
-            let failure = Failure::new(Failure::BACKLOG, "every file has a save in flight");
+            let failure = Failure::new(Failure::BACKLOG, "files=0, and the artist has stopped");
             return context.record_failure(Actor::Replay, OperationKind::Save, failure).await;
         }
         let is_editable = |lease: &Lease<ReplayedFile>| {
@@ -202,8 +217,7 @@ impl Site {
         };
         let (mut edited, replaced): (Vec<_>, Vec<_>) = leases.into_iter().partition(is_editable);
         let replace_file = |mut lease: Lease<ReplayedFile>| {
-            let (context, lineage) =
-                (self.context.clone(), context.histories.create_lineage(&mut rng));
+            let (context, lineage) = (context.clone(), context.histories.create_lineage(&mut rng));
             tokio::spawn(async move {
                 sleep_until(start_time).await;
                 *lease = ReplayedFile::create(&context, lineage).await.ok();
@@ -212,6 +226,11 @@ impl Site {
         let replacements = join_all(Vec::from_iter(replaced.into_iter().map(replace_file)));
         let edits = async move {
             let mut files = Vec::from_iter(edited.iter_mut().filter_map(|lease| lease.as_mut()));
+            let moves = Vec::from_iter(files.iter_mut().map(|file| file.move_to_site(context)));
+            if let Err(error) = try_join_all(moves).await {
+                let failure = Failure::new("not_replicated", format!("{error:#}"));
+                return context.record_failure(Actor::Replay, OperationKind::Heads, failure).await;
+            }
             let result = match (files.is_empty(), takes_locks) {
                 (true, _) => return,
                 (false, true) => save_locked_edits(context, &mut files, start_time, &mut rng).await,
@@ -226,40 +245,23 @@ impl Site {
 
     /// Bisects an artist's changes, or one time in eight clones the artist's directory.
     async fn build_tree(self: Arc<Self>, mut rng: Rng) {
-        let Some(mut lease) = self.lease_artist(&mut rng) else { return };
+        let Some(mut lease) = self.lease_artist(&mut rng).await else { return };
         let artist = lease.as_mut().expect("the lease has an artist");
         let result = match rng.u8(..8) {
-            0 => artist.clone_tree(&self.context).await,
-            _ => artist.bisect_changes(&self.context, &mut rng).await.map_err(Into::into),
+            0 => artist.clone_tree().await,
+            _ => artist.bisect_changes(&mut rng).await.map_err(Into::into),
         };
         self.finish_artist_task(lease, result).await;
     }
 
     async fn poll_changes(self: Arc<Self>, start_time: Instant, mut rng: Rng) {
         sleep_until(start_time).await;
-        let (context, kind) = (&self.context, OperationKind::Poll);
-        let lease = lease_item(&self.polling_workspaces, |count| rng.usize(..count));
-        let Some(workspace) = lease.as_ref().and_then(|lease| lease.as_ref()) else {
-            let failure = Failure::new(Failure::BACKLOG, "every polling workspace is busy");
-            return context.record_failure(Actor::Workspaces, kind, failure).await;
-        };
+        let lease = wait_for_item(&self.pollers, |count| rng.usize(..count)).await;
+        let poller = lease.and_then(|lease| OwnedMutexGuard::try_map(lease, Option::as_mut).ok());
         let arguments: &[&str] = if rng.bool() { &["sync"] } else { &["status", "--remote"] };
-        let operation = (kind, start_time, Volume::default());
-        if measure_command(context, operation, workspace, arguments).await.is_ok()
-            && let Err(error) = self.check_files(workspace)
-        {
-            context.record_failure(Actor::Workspaces, kind, create_wrong_answer(error)).await;
-        }
-    }
-
-    /// Checks that each file of `workspace` has one of the contents that were saved under its name.
-    fn check_files(&self, workspace: &Workspace) -> Result<()> {
-        for name in workspace.list_names()? {
-            let hash = ContentHash::from(hash_file(&workspace.get_path(&name))?);
-            let lineage = self.context.histories.parse_name(&name);
-            let is_known = lineage.is_some_and(|lineage| lineage.find_versions(hash).count() > 0);
-            anyhow::ensure!(is_known, "nobody saved file={name} with hash={hash}");
-        }
-        Ok(())
+        poller
+            .expect("clients is above 0")
+            .poll_changes(&self.context, arguments, start_time)
+            .await;
     }
 }
