@@ -33,6 +33,8 @@ pub enum Scenario {
     Assets(assets::Arguments),
     /// Artists, a build farm and polling clients work open-loop on recorded histories
     StudioDay(day::Arguments),
+    /// The main benchmark: `studio-day` at 500 MB/s on one machine of 32 cores
+    StandardLoad(day::standard_load::Arguments),
     /// Encode histories for `studio-day`
     RecordHistories(day::recording::Arguments),
     /// Write real-size histories for `assets` and `record-histories`
@@ -115,6 +117,9 @@ impl Bench {
         match scenario {
             Scenario::Assets(arguments) => assets::run_assets(self, arguments).await,
             Scenario::StudioDay(arguments) => day::run_day(self, arguments).await,
+            Scenario::StandardLoad(arguments) => {
+                day::standard_load::run_standard_load(self, arguments).await
+            }
             Scenario::RecordHistories(arguments) => day::recording::write_recording(&arguments),
             Scenario::GenerateAssets(arguments) => {
                 assets::generator::write_histories(&arguments, self.seed)

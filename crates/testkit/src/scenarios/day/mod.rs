@@ -8,6 +8,7 @@ mod poller;
 pub mod recording;
 mod replayed_saves;
 mod site;
+pub mod standard_load;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -174,53 +175,87 @@ fn add_results(bench: &mut Bench, recorder: &Recorder, arguments: &Arguments) ->
     Vec::from_iter(reports.iter().map(add_report)).into_iter().collect()
 }
 
-pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
-    let duration_s = arguments.duration_s;
-    ensure!((0.0..1e6).contains(&duration_s), "duration_s={duration_s}, expected 0 to 1,000,000");
-    let histories = Arc::new(block_in_place(|| Histories::load(&arguments.recording))?);
-    let (cluster, mut rng) = (Cluster::open(&bench.options).await?, Rng::with_seed(bench.seed));
-    let phase_s = arguments.phase_s.map_or(u32::MAX.into(), |phase_s| phase_s.get() as u64);
-    let recorder = Arc::new(Recorder {
-        origin: Default::default(),
-        phase_duration: Duration::from_secs(phase_s),
-        reports: Default::default(),
-        saved_versions: Default::default(),
-        sample_rows: arguments.samples.as_ref().map(|_| context::SAMPLE_COLUMNS.to_owned().into()),
-    });
-    let run_name = arguments.run_name.clone().unwrap_or_else(create_idempotency_key);
-    let identity = (run_name.as_str(), bench.seed);
-    let create_site_context = |site_index| {
-        let (target, shared) = ((&cluster.target, site_index), (&histories, &recorder));
-        create_context(target, shared, identity, arguments.checks_stale_edits)
-    };
-    let contexts = try_join_all((0..cluster.target.sites.len()).map(create_site_context)).await?;
-    let preload_site = |index: usize| {
-        let pair = (contexts[index].clone(), contexts[(index + 1) % contexts.len()].clone());
-        Site::preload(pair, &arguments, rng.fork())
-    };
-    let preload_start = Instant::now();
-    let sites = try_join_all((0..cluster.target.sites.len()).map(preload_site)).await?;
-    bench.results.add_figure("preload s", preload_start.elapsed().as_secs_f64());
-    if arguments.generators > 1 {
-        wait_for_generators(&contexts[0], identity, arguments.generators).await?;
-    } else {
-        cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
+/// A load whose files are saved and replicated.
+struct Day {
+    arguments: Arguments,
+    recorder: Arc<Recorder>,
+    sites: Vec<Site>,
+    rng: Rng,
+}
+
+impl Day {
+    async fn preload(bench: &mut Bench, cluster: &Cluster, arguments: Arguments) -> Result<Self> {
+        let duration_s = arguments.duration_s;
+        ensure!(
+            (0.0..1e6).contains(&duration_s),
+            "duration_s={duration_s}, expected 0 to 1,000,000"
+        );
+        let histories = Arc::new(block_in_place(|| Histories::load(&arguments.recording))?);
+        let mut rng = Rng::with_seed(bench.seed);
+        let phase_s = arguments.phase_s.map_or(u32::MAX.into(), |phase_s| phase_s.get() as u64);
+        let recorder = Arc::new(Recorder {
+            origin: Default::default(),
+            phase_duration: Duration::from_secs(phase_s),
+            reports: Default::default(),
+            saved_versions: Default::default(),
+            sample_rows: arguments
+                .samples
+                .as_ref()
+                .map(|_| context::SAMPLE_COLUMNS.to_owned().into()),
+        });
+        let run_name = arguments.run_name.clone().unwrap_or_else(create_idempotency_key);
+        let identity = (run_name.as_str(), bench.seed);
+        let create_site_context = |site_index| {
+            let (target, shared) = ((&cluster.target, site_index), (&histories, &recorder));
+            create_context(target, shared, identity, arguments.checks_stale_edits)
+        };
+        let contexts =
+            try_join_all((0..cluster.target.sites.len()).map(create_site_context)).await?;
+        let preload_site = |index: usize| {
+            let pair = (contexts[index].clone(), contexts[(index + 1) % contexts.len()].clone());
+            Site::preload(pair, &arguments, rng.fork())
+        };
+        let preload_start = Instant::now();
+        let sites = try_join_all((0..cluster.target.sites.len()).map(preload_site)).await?;
+        bench.results.add_figure("preload s", preload_start.elapsed().as_secs_f64());
+        if arguments.generators > 1 {
+            wait_for_generators(&contexts[0], identity, arguments.generators).await?;
+        } else {
+            cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
+        }
+        Ok(Self { arguments, recorder, sites, rng })
     }
-    let origin = *recorder.origin.get_or_init(|| Instant::now() + LEAD);
+
+    /// Starts the load after `LEAD`, and returns when its last operation has ended.
+    async fn run_load(&mut self) -> Vec<Result<Arc<Farm>>> {
+        let Self { arguments, recorder, sites, rng } = self;
+        let origin = *recorder.origin.get_or_init(|| Instant::now() + LEAD);
+        join_all(sites.drain(..).map(|site| run_site(site, arguments, (origin, rng.fork())))).await
+    }
+
+    /// Reports the load, and fails if it got a wrong answer.
+    fn finish_load(&self, bench: &mut Bench, farms: Vec<Result<Arc<Farm>>>) -> Result<()> {
+        let Self { arguments, recorder, .. } = self;
+        if let Some((path, rows)) = arguments.samples.as_ref().zip(recorder.sample_rows.as_ref()) {
+            std::fs::write(path, &*rows.lock())?;
+        }
+        add_results(bench, recorder, arguments)?;
+        for farm in farms {
+            let delta_count = block_in_place(|| farm?.check_deltas())?;
+            bench.results.add_figure("distinct deltas that the farm checked", delta_count as f64);
+        }
+        Ok(())
+    }
+}
+
+pub async fn run_day(bench: &mut Bench, arguments: Arguments) -> Result<()> {
+    let cluster = Cluster::open(&bench.options).await?;
+    let mut day = Day::preload(bench, &cluster, arguments).await?;
     let initial_cpu_s = cluster.read_cpu_seconds();
-    let runs = sites.into_iter().map(|site| run_site(site, &arguments, (origin, rng.fork())));
-    let farms = join_all(runs).await;
+    let farms = day.run_load().await;
     if bench.options.cluster.is_none() {
-        let core_count = (cluster.read_cpu_seconds() - initial_cpu_s) / duration_s;
+        let core_count = (cluster.read_cpu_seconds() - initial_cpu_s) / day.arguments.duration_s;
         bench.results.add_figure("busy cores of all nodes", core_count);
     }
-    if let Some((path, rows)) = arguments.samples.as_ref().zip(recorder.sample_rows.as_ref()) {
-        std::fs::write(path, &*rows.lock())?;
-    }
-    add_results(bench, &recorder, &arguments)?;
-    for farm in farms {
-        let delta_count = block_in_place(|| farm?.check_deltas())?;
-        bench.results.add_figure("distinct deltas that the farm checked", delta_count as f64);
-    }
-    Ok(())
+    day.finish_load(bench, farms)
 }

@@ -84,7 +84,7 @@ impl ReplayedFile {
             return Ok(());
         }
         wait_until(REPLICATION_TIMEOUT, || async {
-            let heads = context.client.get_heads(&self.path).await?.heads;
+            let heads = context.client.get_heads(&self.path).await?;
             let has_head = |id| heads.iter().any(|head| head.id == id);
             anyhow::ensure!(self.heads.iter().copied().all(has_head), "heads={heads:?}");
             Ok(())
