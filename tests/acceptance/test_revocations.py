@@ -414,9 +414,9 @@ async def test_fast_clock_of_another_node_revokes_no_later_token():
 
 
 async def test_user_revocation_is_confirmed_after_a_slow_transfer_of_the_token_records():
-    async with open_dev("--wan-mbit-s", "1", sites=3) as cluster:
+    async with open_dev("--wan-mbit-s", "2", sites=3) as cluster:
         admin, random = cluster.nodes[0].client, Random(1)
-        # The records total 1 MB, which takes 8 s at 1 Mbit/s.
+        # The records total 1 MB for each of two sites, which takes 8 s at 2 Mbit/s.
         for _ in range(200):
             prefixes = [f"game/{random.randbytes(100).hex()}" for _ in range(24)]
             user = await create_user(admin, read=prefixes)
