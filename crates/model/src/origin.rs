@@ -43,6 +43,13 @@ pub struct ParentFile {
     pub is_deletion: bool,
 }
 
+#[cfg(feature = "optional-file-ids")]
+impl FileId {
+    pub(crate) fn create_placeholder() -> Self {
+        Self([0; 16])
+    }
+}
+
 impl From<VersionId> for FileId {
     /// Returns the id of the file that the version `id` begins.
     fn from(id: VersionId) -> Self {

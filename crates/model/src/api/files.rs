@@ -37,6 +37,7 @@ impl From<&CopySource> for VersionReference {
 pub struct VersionDocument {
     pub id: VersionId,
     /// Equal for the versions of one file, also after a rename.
+    #[cfg_attr(feature = "optional-file-ids", serde(default = "FileId::create_placeholder"))]
     pub file_id: FileId,
     pub path: FilePath,
     pub parents: Vec<VersionId>,

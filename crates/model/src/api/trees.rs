@@ -17,6 +17,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct TreeVersion {
     pub id: VersionId,
+    #[cfg_attr(feature = "optional-file-ids", serde(default = "FileId::create_placeholder"))]
     pub file_id: FileId,
     pub path: FilePath,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
