@@ -21,6 +21,8 @@ use crate::workload::sample_zipf;
 const DRAW_COUNT_MAX: usize = 1000;
 /// Bounds the versions of one file that are written before the load.
 const PRELOADED_BYTES_MAX: u64 = 1_000_000_000;
+/// Each workspace has a content cache in its configuration directory, and all must fit `--scratch`.
+const CACHE_BYTES: u64 = 512 << 20;
 /// A bisection goes back at most this many of the artist's changes.
 const BISECTED_CHANGE_COUNT: usize = 32;
 
@@ -115,7 +117,11 @@ impl Artist {
         (file_count, size_limit): (usize, u64),
         rng: &mut Rng,
     ) -> anyhow::Result<Self> {
-        let create_workspace = || Workspace::new(&context.target, context.site_index);
+        let create_workspace = || {
+            let mut workspace = Workspace::new(&context.target, context.site_index)?;
+            workspace.environment.push(("DELTASTORE_CACHE_BYTES", CACHE_BYTES.to_string()));
+            anyhow::Ok(workspace)
+        };
         let mut artist = Self {
             prefix: format!("{}{name}/", context.own_prefix),
             context: context.clone(),
