@@ -28,7 +28,7 @@ This removed the setting `LOST_UNDOS` with its second comparison, the sentinel's
 
 ## Cost
 
-A version that the workspace had skipped looks like later work. So a lost undo of a skipped deletion or mode now needs `resolve`, a lost undo of a skipped case is only reported, and a deletion after four lost edits must be repeated. A lost undo that 0.3.1 has only listed in `LOST_UNDOS` is forgotten, as is the order of an unmerged lost edit and an earlier head; save and resolve lost work before the upgrade.
+A version that the workspace had skipped looks like later work. So a lost undo of a skipped deletion or mode now needs `resolve`, a lost undo of a skipped case is only reported, and a deletion after four lost edits must be repeated. The order of an unmerged lost edit and an earlier head is forgotten.
 
 ## Tests
 

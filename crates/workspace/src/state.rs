@@ -112,6 +112,7 @@ impl State {
             2 | 3 => state.table.write_snapshot().map_err(convert_error)?,
             _ => {}
         }
+        migration::convert_lost_undos(&mut state)?;
         Ok(state)
     }
 

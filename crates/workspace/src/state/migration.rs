@@ -1,11 +1,13 @@
-//! Converting a state of format 1. The types here are that format, so they never change.
+//! Converting the states of earlier releases. The types here are their formats, so they never change.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_client::{Result, VersionReference};
 use deltastore_model::{Content, StorageKey, VersionId};
 use serde::Deserialize;
 
+use crate::prefix::Prefix;
 use crate::state::file::{Base, FileMode, FileState, FileValue, Head};
 use crate::state::setting::Setting;
 use crate::state::{State, Update, setting};
@@ -100,6 +102,25 @@ pub fn convert_state(old: &State) -> Result<Update> {
         update.put_setting(setting::PENDING_WRITES, &writes);
     }
     Ok(update)
+}
+
+/// By key, the parent of a working file that equals it and undoes a lost version, and an unused flag.
+const LOST_UNDOS: Setting<BTreeMap<String, (VersionId, bool)>> = Setting::new("\0lost_undos");
+
+/// Makes each pending lost undo of 0.3.1 a copy of its parent, which is unsaved work.
+pub fn convert_lost_undos(state: &mut State) -> Result<()> {
+    let Some(undos) = state.get_setting(LOST_UNDOS)? else { return Ok(()) };
+    let prefix = Prefix::parse(&state.get_or_default(setting::PREFIX)?)?;
+    let mut update = Update::default();
+    for (key, (parent_id, _)) in undos {
+        let file = state.find_file(&key, &key)?;
+        if file.get_base_id() == Some(parent_id) && file.source.is_none() && !file.is_removed {
+            let source = prefix.create_reference(&file.path, file.base)?;
+            update.put_file(&key, &FileState { source, source_mode: None, ..file });
+        }
+    }
+    update.remove_setting(LOST_UNDOS);
+    state.commit_update(update)
 }
 
 #[cfg(test)]
