@@ -9,7 +9,8 @@ use crate::source::{ReadAt, check_range};
 use crate::token::{Boundary, Layout, PieceCache, TokenCache};
 use crate::window::{SINGLE_FRAME_TARGET_BYTES_MAX, WINDOW_BYTES, Window, count_windows};
 use crate::work::WorkMeter;
-use rayon::prelude::*;
+use deltastore_scheduler::map_in_parallel;
+use std::convert::Infallible;
 use std::sync::Arc;
 
 /// Bounds the recursion depth of a read.
@@ -180,10 +181,8 @@ impl Chain {
         switch_threshold_bytes: usize,
     ) -> Result<()> {
         let reader = Reader::new(self, true, switch_threshold_bytes);
-        let parts = buffer.par_chunks_mut(part_bytes).enumerate();
-        parts.try_for_each(|(index, part)| {
-            reader.read_target(offset + (index * part_bytes) as u64, part)
-        })
+        let parts = (offset..).step_by(part_bytes).zip(buffer.chunks_mut(part_bytes));
+        map_in_parallel(parts, |(offset, part)| reader.read_target(offset, part)).map(drop)
     }
 
     /// Returns whether the links are too small to be read in parallel by window, although together
@@ -195,19 +194,20 @@ impl Chain {
             && deltas.map(|link| link.get_encoded_size()).sum::<u64>() >= PARALLEL_DELTA_BYTES_MIN
             && sizes().all(|size| size <= PREFETCHED_LINK_BYTES_MAX)
             && sizes().sum::<u64>() > WINDOW_BYTES as u64
-            && rayon::current_num_threads() > 1
+            && deltastore_scheduler::get_thread_count() > 1
     }
 
     /// Decodes every link into the caches. Errors are left to the read, which
     /// reports them only if it needs the damaged frame.
     fn prefetch_links(&self) {
-        (0..self.links.len()).into_par_iter().for_each(|link_index| {
+        let Ok(_) = map_in_parallel(0..self.links.len(), |link_index| {
             let window_indexes = 0..count_windows(self.links[link_index].get_target_size());
             for window in window_indexes.flat_map(|index| self.get_window(link_index, index)) {
                 for unit in window.get_units().filter(|unit| unit.is_compressed()) {
                     let _ = self.get_unit(link_index, unit, true);
                 }
             }
+            Ok::<_, Infallible>(())
         });
     }
 

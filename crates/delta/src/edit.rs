@@ -6,11 +6,11 @@ use crate::error::Result;
 use crate::excerpt::{Excerpt, WindowGaps};
 use crate::instruction::{MATCH_BYTES_MIN, Match};
 use crate::matcher::{Effort, Matcher};
-use crate::parallel::map_small_in_order;
 use crate::ranges::{get_length, invert_ranges, merge_ranges};
 use crate::refine::{KEPT_COPY_BYTES_MIN, list_kept_copies};
 use crate::source::{ReadAt, read_range};
 use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
+use deltastore_scheduler::map_small_in_order;
 use std::io::Write;
 use std::ops::Range;
 
@@ -170,7 +170,7 @@ impl<'a> Edit<'a> {
     pub fn find_copies(self) -> Result<Self> {
         let (base, size) = (self.create_base_excerpt(), self.target.get_length());
         let matcher = Matcher::new(&base, Effort::Everything)?;
-        let find_in_window = |index| {
+        let find_in_window = |index| -> Result<_> {
             let (window, base_position) = self.open_window(index, &base);
             let bytes = read_range(&window.gaps, 0..window.gaps.get_length())?;
             let mut copies = window.copies.clone();

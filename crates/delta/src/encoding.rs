@@ -8,11 +8,11 @@
 use crate::compression::FAST_LEVEL_MAX;
 use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::error::{DeltaError, Result, ensure_valid};
-use crate::parallel::map_in_order;
 use crate::source::{ReadAt, read_range};
 use crate::token::{TOKEN_DELTA_TAG, TokenLink};
 use crate::varint::{Parser, VARINT_BYTES_MAX, write_varint};
 use crate::window::{EncodedWindow, WINDOW_BYTES, Window, count_windows};
+use deltastore_scheduler::map_in_order;
 use std::borrow::Cow;
 use std::io::Write;
 use std::ops::Range;

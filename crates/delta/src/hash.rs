@@ -1,10 +1,10 @@
 //! BLAKE3 of a content, computed from aligned parts in any order.
 
 use crate::error::Result;
-use crate::parallel::map_small_in_order;
 use crate::source::ReadAt;
 use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
 use blake3::hazmat::{self, HasherExt, Mode};
+use deltastore_scheduler::map_small_in_order;
 use std::cell::Cell;
 use std::io;
 
@@ -93,6 +93,17 @@ impl ContentHasher {
     }
 }
 
+/// Lends `length` bytes of any value to `step`. A thread of the pool reuses them for its next step.
+pub fn with_part_buffer<T>(length: usize, step: impl FnOnce(&mut [u8]) -> T) -> T {
+    let mut buffer = PART_BUFFER.take();
+    buffer.resize(length, 0);
+    let result = step(&mut buffer);
+    if deltastore_scheduler::is_pool_thread() {
+        PART_BUFFER.set(buffer);
+    }
+    result
+}
+
 pub fn compute_hash(source: &dyn ReadAt) -> Result<blake3::Hash> {
     copy_and_hash(source, &|_, _| Ok(()))
 }
@@ -107,21 +118,18 @@ pub fn copy_and_hash(
     let mut hasher = ContentHasher::new();
     let copy_part = |part_index| {
         let range = get_window_range(size, part_index);
-        let mut buffer = PART_BUFFER.take();
-        let bytes = match source.as_slice() {
-            Some(bytes) => &bytes[range.start as usize..range.end as usize],
-            None => {
-                buffer.resize((range.end - range.start) as usize, 0);
-                source.read_exact_at(&mut buffer, range.start)?;
-                &buffer
-            }
+        let copy_bytes = |bytes: &[u8]| -> Result<_> {
+            let part_hash = ContentHasher::hash_part(size, part_index, bytes);
+            write_at(range.start, bytes)?;
+            Ok(part_hash)
         };
-        let part_hash = ContentHasher::hash_part(size, part_index, bytes);
-        write_at(range.start, bytes)?;
-        if rayon::current_thread_index().is_some() {
-            PART_BUFFER.set(buffer);
+        match source.as_slice() {
+            Some(bytes) => copy_bytes(&bytes[range.start as usize..range.end as usize]),
+            None => with_part_buffer((range.end - range.start) as usize, |buffer| {
+                source.read_exact_at(buffer, range.start)?;
+                copy_bytes(buffer)
+            }),
         }
-        Ok(part_hash)
     };
     map_small_in_order(count_windows(size), copy_part, |part_hash| {
         hasher.push(part_hash);

@@ -5,9 +5,9 @@ use crate::encoding::{EncodingWriter, Header, check_content_size};
 use crate::error::{DeltaError, Result};
 use crate::hash::ContentHasher;
 use crate::matcher::{Effort, OwnedMatcher};
-use crate::parallel::map_in_order;
 use crate::source::ReadAt;
 use crate::window::{WindowContents, count_windows, get_window_range};
+use deltastore_scheduler::map_in_order;
 use std::io::Write;
 use std::sync::Arc;
 

@@ -6,7 +6,7 @@
 //! uses.
 //!
 //! All functions block. Memory use does not depend on the size of the input, and only inputs
-//! larger than [`PART_BYTES`] use the rayon thread pool.
+//! larger than [`PART_BYTES`] use the compute pool of `deltastore_scheduler`.
 //!
 //! ```
 //! use deltastore_delta::{Chain, EncodeOptions, Encoding, encode_delta};
@@ -42,7 +42,6 @@ mod incremental;
 mod instruction;
 mod invert;
 mod matcher;
-mod parallel;
 mod ranges;
 mod refine;
 mod signature;
@@ -61,7 +60,7 @@ pub use encode::{
 };
 pub use encoding::Encoding;
 pub use error::{DeltaError, Result};
-pub use hash::{PART_BYTES, PartHasher, compute_hash, copy_and_hash, hash_part};
+pub use hash::{PART_BYTES, PartHasher, compute_hash, copy_and_hash, hash_part, with_part_buffer};
 pub use incremental::IncrementalEncoder;
 pub use refine::refine_delta;
 pub use signature::{

@@ -4,9 +4,9 @@ use crate::chain::Chain;
 use crate::error::Result;
 use crate::fold::{Fragment, create_fragments, group_by_window, map_fragments, push_fragment};
 use crate::instruction::ExtentKind;
-use crate::parallel::map_small_in_order;
 use crate::token::{Frontier, PieceFragment, Space};
 use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
+use deltastore_scheduler::map_small_in_order;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 

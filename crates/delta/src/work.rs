@@ -3,8 +3,8 @@
 use crate::encoding::Encoding;
 use crate::error::{DeltaError, Result};
 use crate::instruction::ExtentKind;
-use crate::parallel::map_in_order;
 use crate::window::count_windows;
+use deltastore_scheduler::map_in_order;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// The length of the frames of a large snapshot.
@@ -27,7 +27,7 @@ impl Encoding {
     pub fn measure_base_access(&self) -> Result<BaseAccess> {
         let plain = self.get_plain();
         let window_count = count_windows(plain.get_target_size());
-        let count_frames = |index| {
+        let count_frames = |index| -> Result<_> {
             let (mut start, mut frames) = (0, Vec::new());
             for extent in &plain.read_window(index)?.instructions.extents {
                 let length = u64::from(extent.end - std::mem::replace(&mut start, extent.end));

@@ -139,8 +139,10 @@ fn deltas_do_not_depend_on_the_source_type_or_thread_count() {
     let (chain, file) =
         (open_chain(&[create_snapshot(&base)], None).unwrap(), FileSource::new(file).unwrap());
     let mut delta = Vec::new();
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    pool.install(|| encode_delta(&chain, &file, &EncodeOptions::default(), &mut delta)).unwrap();
+    deltastore_scheduler::run_serially(|| {
+        encode_delta(&chain, &file, &EncodeOptions::default(), &mut delta)
+    })
+    .unwrap();
     assert!(delta == create_delta(&base, &target));
     assert!(apply_delta(&delta, &base) == target);
 }
@@ -165,9 +167,8 @@ fn small_dense_chains_round_trip_in_parallel() {
         let edited = apply_edits(rng, DataKind::Random, base, 500, 100);
         mutate_content(rng, DataKind::Records, &edited)
     });
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap();
     let chain = open_chain(&encodings, None).unwrap();
-    assert!(pool.install(|| read_all(&chain)).unwrap() == versions[0]);
+    assert!(read_all(&chain).unwrap() == versions[0]);
 }
 
 /// A content of any length that takes no memory: each 8-byte word holds its own index.

@@ -176,8 +176,9 @@ mod tests {
         let directory = ClosableDisk::new(disk.mount(), disk.mount(), watchdog.clone());
         let file = directory.open_file("file").unwrap();
         file.write_all_at(&[1], 0).unwrap();
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-        let read_in_pool = || pool.install(|| file.read_exact_at(&mut [0], 0));
+        let read_in_pool = || {
+            deltastore_scheduler::map_on_workers([0], |offset| file.read_exact_at(&mut [0], offset))
+        };
         let suspension = disk.suspend_reads();
         assert!(read_in_pool().is_err() && read_in_pool().is_err());
         assert!(watchdog.check_open().is_ok() && disk.count_blocked_reads() <= 1);

@@ -161,7 +161,7 @@ impl Watchdog {
         self: &Arc<Self>,
         read: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let Some(timeout_s) = self.timeout_s.filter(|_| rayon::current_thread_index().is_some())
+        let Some(timeout_s) = self.timeout_s.filter(|_| deltastore_scheduler::is_pool_thread())
         else {
             return self.run_call(read);
         };

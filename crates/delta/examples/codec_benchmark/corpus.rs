@@ -1,7 +1,7 @@
 //! Sizes and times on real histories laid out as `DIRECTORY/<source>/<file>/<version>`.
 
 use crate::common::{apply_delta, open_chain, read_all};
-use crate::{compute_zstd_patch_size, measure_once, run_on_one_core};
+use crate::{compute_zstd_patch_size, measure_once, run_serially};
 use deltastore_delta::{EncodeOptions, encode_delta, encode_snapshot};
 
 use std::collections::BTreeMap;
@@ -30,7 +30,7 @@ fn measure_history(directory: &Path, options: &EncodeOptions) -> (Totals, Vec<[f
     let mut encodings = vec![snapshot];
     for [base, target] in versions.array_windows() {
         let mut delta = Vec::new();
-        let (_, encode_s) = run_on_one_core(|| {
+        let (_, encode_s) = run_serially(|| {
             measure_once(|| encode_delta(base, target, options, &mut delta).unwrap())
         });
         let (zstd_bytes, zstd_s) =
@@ -46,7 +46,7 @@ fn measure_history(directory: &Path, options: &EncodeOptions) -> (Totals, Vec<[f
                 assert!(actual == *target);
                 seconds
             };
-            read_s = run_on_one_core(measure_read);
+            read_s = run_serially(measure_read);
             read_durations.push([read_s, measure_read()]);
         }
         let sizes = [target.len(), 0, delta_bytes, zstd_bytes].map(|size| size as f64);

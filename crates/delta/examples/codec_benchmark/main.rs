@@ -8,9 +8,8 @@ mod common;
 mod corpus;
 mod synthetic;
 
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use deltastore_scheduler::run_serially;
 use std::process::ExitCode;
-use std::sync::LazyLock;
 use std::time::Instant;
 use zstd::zstd_safe::{CCtx, CParameter, compress_bound};
 
@@ -19,9 +18,9 @@ const USAGE: &str = "usage: codec_benchmark encode | adversarial | read | scale 
 fn main() -> ExitCode {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["encode"] => run_on_one_core(synthetic::measure_encoding),
-        ["adversarial"] => run_on_one_core(synthetic::measure_adversarial_inputs),
-        ["read"] => run_on_one_core(synthetic::measure_reads),
+        ["encode"] => run_serially(synthetic::measure_encoding),
+        ["adversarial"] => run_serially(synthetic::measure_adversarial_inputs),
+        ["read"] => run_serially(synthetic::measure_reads),
         ["scale"] => synthetic::measure_scaling(),
         ["signature"] => synthetic::measure_signatures(),
         ["corpus", directory] => corpus::measure_corpus(directory.as_ref(), false),
@@ -32,12 +31,6 @@ fn main() -> ExitCode {
         }
     }
     ExitCode::SUCCESS
-}
-
-fn run_on_one_core<T: Send>(run: impl FnOnce() -> T + Send) -> T {
-    static POOL: LazyLock<ThreadPool> =
-        LazyLock::new(|| ThreadPoolBuilder::new().num_threads(1).build().unwrap());
-    POOL.install(run)
 }
 
 /// Returns the result of `run` and its duration in seconds.

@@ -4,7 +4,7 @@ use super::compare::{count_common_prefix, count_common_suffix};
 use crate::error::Result;
 use crate::source::{ReadAt, read_range};
 use crate::window::WINDOW_BYTES;
-use rayon::prelude::*;
+use deltastore_scheduler::map_in_parallel;
 use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
@@ -28,10 +28,8 @@ fn load_source(source: &dyn ReadAt) -> io::Result<Cow<'_, [u8]>> {
         return read_range(source, 0..size);
     }
     let mut bytes = vec![0; size as usize];
-    let windows = bytes.par_chunks_mut(WINDOW_BYTES).enumerate();
-    windows.try_for_each(|(index, window)| {
-        source.read_exact_at(window, (index * WINDOW_BYTES) as u64)
-    })?;
+    let windows = (0..).step_by(WINDOW_BYTES).zip(bytes.chunks_mut(WINDOW_BYTES));
+    map_in_parallel(windows, |(offset, window)| source.read_exact_at(window, offset))?;
     Ok(bytes.into())
 }
 

@@ -4,8 +4,8 @@ use super::base::{Base, BaseCursor, LOADED_BYTES_MAX};
 use super::compare::{MULTIPLIER, load_word};
 use crate::error::Result;
 use crate::instruction::{MATCH_BYTES_MIN, Match, push_match};
-use crate::parallel::map_small_in_order;
 use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
+use deltastore_scheduler::map_small_in_order;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -87,7 +87,7 @@ impl SparseIndex {
         let filter = vec![0; (slot_count * FILTER_BITS_PER_SLOT).div_ceil(64)];
         let mut index =
             Self { slots, filter, stride, key_bytes, min_distant_match_bytes, long_key_hashes };
-        let hash_part = |part_index| {
+        let hash_part = |part_index| -> Result<_> {
             let range = get_window_range(base.size, part_index);
             let first_sample = (range.start / stride as u64) as u32 + 1;
             let bytes = base.read_range(range)?;

@@ -12,10 +12,10 @@ use crate::encode::{EncodeOptions, EncodeSummary};
 use crate::encoding::{CONTENT_BYTES_MAX, Header, check_content_size, write_encoding_with};
 use crate::error::{Result, ensure_valid};
 use crate::hash::ContentHasher;
-use crate::parallel::map_small_in_order;
 use crate::source::{ReadAt, read_range};
 use crate::varint::{Parser, write_varint};
 use crate::window::{WINDOW_BYTES, WindowContents, count_windows, get_window_range};
+use deltastore_scheduler::map_small_in_order;
 use rolling::compute_weak_hash;
 use search::BlockIndex;
 use std::io::Write;
@@ -95,7 +95,7 @@ pub fn write_signature(base: &dyn ReadAt, output: &mut dyn Write) -> Result<()> 
     let base_size = base.get_length();
     check_content_size(base_size, "base")?;
     let builder = SignatureBuilder::new(base_size);
-    let add_part = |part_index| {
+    let add_part = |part_index| -> Result<_> {
         let range = get_window_range(base_size, part_index);
         builder.add_part(range.start, &read_range(base, range)?);
         Ok(())

@@ -7,8 +7,8 @@ use crate::chain::Chain;
 use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::{Reader, create_fragments};
 use crate::window::WINDOW_BYTES;
+use deltastore_scheduler::map_on_workers;
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use std::sync::Arc;
 
 /// Each read of input needs the instructions of a window or two of every link. So the input of
@@ -153,7 +153,7 @@ impl Converter<'_> {
         let output = Mutex::new(output);
         let write_batch = |batch: &Vec<_>| self.write_batch(batch, &output);
         match is_expanded || token_bytes > SERIAL_TOKEN_BYTES_MAX {
-            true => rayon::scope(|_| batches.par_iter().try_for_each(write_batch)),
+            true => map_on_workers(&batches, write_batch).map(drop),
             false => batches.iter().try_for_each(write_batch),
         }
     }

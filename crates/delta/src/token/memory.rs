@@ -22,7 +22,7 @@ const SMALL_SHARE_DIVISOR: u64 = 8;
 pub(crate) type PieceKey = (u64, usize, Space, usize);
 
 pub(super) static PIECES: LazyLock<Cache<PieceKey, Vec<u8>>> = LazyLock::new(|| {
-    let capacity_bytes = CACHE_BYTES_PER_THREAD * rayon::current_num_threads();
+    let capacity_bytes = CACHE_BYTES_PER_THREAD * deltastore_scheduler::get_thread_count();
     Cache::new(capacity_bytes.clamp(CACHE_BYTES_MIN, CACHE_BYTES_MAX))
 });
 static SCAN_MEMORY: Budget = Budget::new(u64::MAX);
@@ -79,7 +79,7 @@ impl Budget {
         let (limit, get_used) = (state.limit_bytes, || self.used_bytes.load(Ordering::Relaxed));
         let large_limit = limit - limit / SMALL_SHARE_DIVISOR;
         let byte_count = byte_count.min(large_limit);
-        if rayon::current_thread_index().is_some() {
+        if deltastore_scheduler::is_pool_thread() {
             // The holders of reservations may be waiting for this thread.
         } else if byte_count <= limit / SMALL_DIVISOR {
             self.change.wait_while(&mut state, |_| get_used() + byte_count > limit);

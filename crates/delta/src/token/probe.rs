@@ -3,8 +3,8 @@
 use crate::compression::compress;
 use crate::error::Result;
 use crate::excerpt::Excerpt;
-use crate::parallel::map_small_in_order;
 use crate::source::{ReadAt, read_range};
+use deltastore_scheduler::map_small_in_order;
 use deltastore_tokens::{Cursor, scan_chunk};
 use std::ops::Range;
 
@@ -34,7 +34,7 @@ pub(super) fn has_streams_near(
             starts.push(offset - SAMPLE_BYTES / 2);
         }
     }
-    let test_sample = |start: u64| {
+    let test_sample = |start: u64| -> Result<_> {
         let sample = start..size.min(start + SAMPLE_BYTES);
         let bytes = read_range(content, sample.clone())?;
         let pieces = scan_chunk(&bytes, &sample, (start == 0).then(|| Cursor::new(0)), size).pieces;

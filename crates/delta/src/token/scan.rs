@@ -3,14 +3,13 @@
 use super::probe::estimate_compressed_bytes;
 use crate::error::Result;
 use crate::excerpt::Excerpt;
-use crate::parallel::map_in_order;
 use crate::ranges::{get_length, intersect_ranges, invert_ranges, merge_ranges};
 use crate::source::{ReadAt, read_range};
+use deltastore_scheduler::{map_in_order, map_in_parallel};
 use deltastore_tokens::{
     CHUNK_BYTES, CHUNK_TOKEN_BYTES_MAX, Cursor, FoundPiece, Piece, START_LOOKAHEAD_BYTES,
     ScannedChunk, find_restart_point, get_window_range, scan_chunk,
 };
-use rayon::prelude::*;
 use std::ops::Range;
 
 /// The chunks or pieces that are converted ahead.
@@ -149,7 +148,7 @@ impl<'a> Scan<'a> {
         };
         collector.collect_pieces(regions)?;
         let delimited = collector.delimited;
-        let tokenize = |index: usize| {
+        let tokenize = |index: usize| -> Result<_> {
             let (piece, mut tokens) = (delimited[index].clone(), Vec::new());
             let bytes = read_range(content, piece.offset..piece.get_end())?;
             tokens.reserve(2 * bytes.len());
@@ -191,10 +190,7 @@ fn list_regions(content: &dyn ReadAt, ranges: &[Range<u64>]) -> Result<Vec<Regio
     let find_start = |index: usize| {
         find_start(content, &ranges[index], ranges[..index].last().map_or(0, |last| last.end))
     };
-    let starts: Vec<_> = match ranges.len() {
-        1 => vec![find_start(0)?],
-        count => (0..count).into_par_iter().map(find_start).collect::<Result<_>>()?,
-    };
+    let starts = map_in_parallel(0..ranges.len(), find_start)?;
     let mut regions = Vec::<Region>::new();
     for (start, Range { end, .. }) in starts.into_iter().zip(ranges) {
         match (start, regions.last_mut()) {
@@ -241,7 +237,7 @@ impl Collector<'_, '_> {
             let window = read_range(content, get_window_range(content.get_length(), chunk))?;
             Ok(scan_chunk(&window, chunk, start, region.end))
         };
-        let scan_from_guess = |index: usize| {
+        let scan_from_guess = |index: usize| -> Result<_> {
             let (region, chunk) = &chunks[index];
             Ok((index, scan(region, chunk, get_known_start(region, chunk))?))
         };

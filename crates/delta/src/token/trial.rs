@@ -132,7 +132,7 @@ impl TokenTrial {
                 + target_scan.estimate_memory_bytes(&target_ranges),
         );
         for _ in 0..SCAN_COUNT_MAX {
-            let (base_pieces, target_pieces) = rayon::join(
+            let (base_pieces, target_pieces) = deltastore_scheduler::run_both(
                 || base_scan.scan_ranges(&base_ranges),
                 || target_scan.scan_ranges(&target_ranges),
             );

@@ -69,8 +69,10 @@ fn a_run_converts_once_and_a_range_read_converts_only_its_pieces() {
 #[test]
 fn the_delta_does_not_depend_on_the_number_of_threads() {
     let (versions, links) = create_mixed_history(6_000_000, "T");
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-    assert!(pool.install(|| create_token_delta(&versions[1], &versions[0])) == links[0]);
+    assert!(
+        deltastore_scheduler::run_serially(|| create_token_delta(&versions[1], &versions[0]))
+            == links[0]
+    );
 }
 
 /// `bytes`, repeated up to `length`.

@@ -5,14 +5,17 @@
 //! `journal/decisions/cached-heads.md`.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use deltastore_delta::{DeltaError, PART_BYTES, PartHasher, ReadAt, SignatureBuilder, hash_part};
+use deltastore_delta::{
+    DeltaError, PART_BYTES, PartHasher, ReadAt, SignatureBuilder, hash_part, with_part_buffer,
+};
 use deltastore_model::{ContentHash, StorageKey};
+use deltastore_scheduler::{map_in_parallel, run_both};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 
 use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
@@ -76,20 +79,16 @@ impl ContentLoader {
             signature.iter().for_each(|signature| signature.add_part(offset, part));
             Ok(hash_part(offset / PART_BYTES, part))
         };
-        let load_copy = |part: &mut Vec<u8>, index: usize| {
-            part.resize(PART_BYTES.min(end - start - index as u64 * PART_BYTES) as usize, 0);
-            load_part(index, part)
+        let load_copy = |index: usize| {
+            let length = PART_BYTES.min(end - start - index as u64 * PART_BYTES);
+            with_part_buffer(length as usize, |part| load_part(index, part))
         };
-        let hashes: Result<Vec<_>> = match &mut self.buffer {
-            Some(buffer) => (buffer.0[start as usize..end as usize])
-                .par_chunks_mut(PART_BYTES as usize)
-                .enumerate()
-                .map(|(index, part)| load_part(index, part))
-                .collect(),
-            None => (0..(end - start).div_ceil(PART_BYTES) as usize)
-                .into_par_iter()
-                .map_init(Vec::new, load_copy)
-                .collect(),
+        let hashes = match &mut self.buffer {
+            Some(buffer) => {
+                let parts = buffer.0[start as usize..end as usize].chunks_mut(PART_BYTES as usize);
+                map_in_parallel(parts.enumerate(), |(index, part)| load_part(index, part))
+            }
+            None => map_in_parallel(0..(end - start).div_ceil(PART_BYTES) as usize, load_copy),
         };
         hashes?.into_iter().for_each(|hash| self.hasher.push(hash));
         self.length = end;
@@ -158,8 +157,9 @@ impl BufferPool {
         if is_pooled && find_buffer(&self.buffers.lock(), size).is_none() {
             // Threads that fault in the same page table wait for its lock.
             let mut buffer = self.take_buffer(size);
-            buffer.0[..size].par_chunks_mut(POOLED_BYTES_MIN).for_each(|part| {
+            let Ok(_) = map_in_parallel(buffer.0[..size].chunks_mut(POOLED_BYTES_MIN), |part| {
                 part.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = 1);
+                Ok::<_, Infallible>(())
             });
         }
     }
@@ -244,11 +244,7 @@ impl ContentStore {
         rebuild: impl FnOnce() -> Result<T> + Send,
     ) -> Result<T> {
         let Some(chain) = chain.filter(|chain| chain.head.is_some()) else { return rebuild() };
-        let mut result = None;
-        rayon::in_place_scope(|scope| {
-            scope.spawn(|_| result = Some(rebuild()));
-            self.check_links(chain)
-        })?;
-        result.expect("the scope has waited for its task")
+        let (checked, rebuilt) = run_both(|| self.check_links(chain), rebuild);
+        checked.and(rebuilt)
     }
 }

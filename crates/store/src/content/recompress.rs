@@ -28,8 +28,6 @@ const UNSAMPLED_STORED_BYTES_MAX: u64 = 128 << 10;
 /// `journal/decisions/recompression.md`.
 const COST_DIVISORS: (u64, u64) = (32, 512);
 const SMALL_COST_DIVISORS: (u64, u64) = (128, 2048);
-/// The codec uses the thread pool for a larger content.
-const SERIAL_SIZE_MAX: u64 = 128 << 10;
 
 fn is_worth_recompressing(encoding: &Encoding) -> Result<bool> {
     let (size, length) = (encoding.get_target_size(), encoding.get_encoded_size());
@@ -120,13 +118,7 @@ impl ContentStore {
             let (key, hash) = (entry.id.key, entry.get_content().hash);
             self.use_chain(key, hash, |chain| self.recompress_content(entry, chain))
         };
-        let result = if entry.header.size <= SERIAL_SIZE_MAX {
-            recompress()
-        } else {
-            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
-            pool.map_err(std::io::Error::other)?.install(recompress)
-        };
-        match result {
+        match deltastore_scheduler::run_serially(recompress) {
             Err(StoreError::Corrupt(_) | StoreError::NotFound) => Ok(()),
             result => result,
         }
