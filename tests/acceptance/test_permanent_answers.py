@@ -113,3 +113,21 @@ async def test_damaged_restore_gives_no_number_or_time_to_another_tree(
         ]:
             page = await get_json(restored, "changes", prefix="game/", **query)
             assert page["changes"] == expected, query
+
+
+async def test_damaged_restore_reserves_the_numbers_that_its_changes_got_later(tmp_path):
+    async with open_dev(sites=4) as source, open_dev() as target:
+        admin, restored = source.nodes[0].client, target.nodes[0].client
+        await admin.save_file("game/1", b"x")
+        assert await get_number(admin) == 1
+        # Two of four sites store a change, and cannot number it.
+        source.kill_nodes(source.nodes[2:])
+        for number in (2, 3, 4):
+            await admin.save_file(f"game/{number}", b"x", message=f"m{number}m")
+        await run_cli(admin, "backup", "create", tmp_path, expected_status=1)
+        flip_byte(tmp_path, b"m2m", "catalog-*.log")
+        await run_cli(restored, "backup", "restore", tmp_path, "--allow-damage", expected_status=1)
+        assert await get_number(restored) == 6
+        for number in (2, 3, 4):
+            target_path = build_target("tree", prefix="game/", number=number)
+            (await restored.send_request("GET", target_path)).check_error(404, "not_found")

@@ -330,7 +330,8 @@ impl Backup {
         );
         let mut last_numbers = self.catalog.list_last_numbers()?;
         for (partition, page) in pages {
-            for id in page.undecided_entries.iter().flat_map(|entry| entry.list_change_ids()) {
+            // The cluster has given each of these a number by now, or is about to.
+            for id in self.catalog.list_unnumbered_changes(partition, None, usize::MAX)? {
                 let version = self.catalog.get_version(id.get_version_id(0))?;
                 let path = version.context("a copied change is absent")?.entry.path;
                 *last_numbers.entry(path.get_depot().into()).or_default() += 1;

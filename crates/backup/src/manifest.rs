@@ -34,7 +34,8 @@ pub(crate) struct Snapshot {
     /// Whether the run read a site that has missed a restore.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_abandoned: bool,
-    /// The highest number that each depot may have given out. Releases through 0.3.1 stored none.
+    /// The highest number that each depot may give to the run's changes.
+    /// Releases through 0.3.1 stored none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_numbers: Option<BTreeMap<String, ChangeNumber>>,
 }
