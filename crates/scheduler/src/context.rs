@@ -14,6 +14,9 @@ use tokio::time::Instant;
 /// A step is due no sooner than its request's work time divided by this. Otherwise a large request
 /// that is late would precede every small one, and make them all late.
 const LEAD_MIN_DIVISOR: u32 = 8;
+/// No step of a request is due later than this. It is below the timeout of a call and the latest
+/// deadline of repair, so a step of a huge request neither times out nor waits for all repair.
+const LEAD_MAX: Duration = Duration::from_secs(1);
 /// Bounds the work time, whatever size a client or a peer states.
 const WORK_TIME_MAX: Duration = Duration::from_secs(600);
 
@@ -143,7 +146,8 @@ impl JobContext {
         match self.class {
             JobClass::Read | JobClass::Save | JobClass::Replication => {
                 let lead = self.class.compute_work_time(schedule.size) / LEAD_MIN_DIVISOR;
-                (now + lead, schedule.deadline.max(now + 2 * lead))
+                let lead = lead.min(LEAD_MAX / 4);
+                (now + lead, schedule.deadline.clamp(now + 2 * lead, now + LEAD_MAX))
             }
             JobClass::Repair => (now + Duration::from_millis(25), now + Duration::from_secs(2)),
             JobClass::Maintenance => {
@@ -251,7 +255,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn any_size_has_a_bounded_deadline() {
         let save = create_save(u64::MAX);
-        assert_eq!(save.get_deadline(), Instant::now() + WORK_TIME_MAX);
+        assert_eq!(save.get_deadline(), Instant::now() + LEAD_MAX);
+        assert_eq!(get_lead_ms(save.schedule_step(MB)), 250);
     }
 
     #[test]
