@@ -19,6 +19,7 @@ use deltastore_model::api::{
     self, CHUNK_BYTES, ReadEntry, ReadHeader, ReadRequest, ReadResult, Representation,
     get_chunk_range,
 };
+use deltastore_scheduler::{JobClass, JobContext};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use hyper::Method;
@@ -257,13 +258,13 @@ impl Client {
             limits,
             window: Window::default(),
         });
+        let context = JobContext::from_class(JobClass::Read);
+        context.raise_size(total_bytes);
         let mut results = stream::iter(batches)
             .map(|Batch { storage_key, indexes, .. }| {
-                run_task(self.clone().download_batch(
-                    set.clone(),
-                    create_route(storage_key),
-                    indexes,
-                ))
+                let route = create_route(storage_key);
+                let download = self.clone().download_batch(set.clone(), route, indexes);
+                run_task(context.clone().run_async(download))
             })
             .buffer_unordered(CONCURRENT_BATCH_COUNT)
             .concat()
@@ -357,7 +358,7 @@ impl Client {
 /// is dropped.
 async fn run_task<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> T {
     let mut tasks = tokio::task::JoinSet::new();
-    tasks.spawn(future);
+    tasks.spawn(JobContext::get_current().run_async(future));
     tasks.join_all().await.pop().expect("the set has one task")
 }
 

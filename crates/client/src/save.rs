@@ -15,6 +15,7 @@ use deltastore_model::{
     IdempotencyKey, LockRequestId, OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE,
     OperationMark, Origin, VersionId,
 };
+use deltastore_scheduler::{JobClass, JobContext};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use hyper::Method;
 use jiff::Timestamp;
@@ -450,17 +451,28 @@ impl Client {
         {
             return Ok(vec![self.save_file(commit, upload, progress).await?]);
         }
+        let context = JobContext::from_class(JobClass::Save);
+        context.raise_size(uploads.iter().map(PlannedUpload::get_size).sum());
+        context.run_async(self.stage_and_commit(commit, &uploads, progress)).await
+    }
+
+    async fn stage_and_commit(
+        &self,
+        commit: &Commit<'_>,
+        uploads: &[PlannedUpload],
+        progress: &Progress,
+    ) -> Result<Vec<SavedVersion>> {
         let receipt_file = &ReceiptFile::open(self.cache_directory.as_deref()).await;
         let resumes = receipt_file.has_restored_receipts();
-        let staging = self.stage_in_order(commit, &uploads, receipt_file, resumes, progress);
+        let staging = self.stage_in_order(commit, uploads, receipt_file, resumes, progress);
         let receipts = match staging.await {
             // The restored receipt of a base may be of another site, user or cluster.
             Err(error) if resumes && error.get_code() == Some(ErrorCode::InvalidRequest) => {
-                self.stage_in_order(commit, &uploads, receipt_file, false, progress).await?
+                self.stage_in_order(commit, uploads, receipt_file, false, progress).await?
             }
             receipts => receipts?,
         };
-        let versions = self.commit_change(commit, &uploads, receipt_file, receipts).await?;
+        let versions = self.commit_change(commit, uploads, receipt_file, receipts).await?;
         receipt_file.remove_file().await;
         Ok(versions)
     }

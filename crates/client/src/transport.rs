@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deltastore_model::ErrorCode;
 use deltastore_model::api::{ErrorReply, header};
+use deltastore_scheduler::JobContext;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
@@ -327,6 +328,9 @@ impl Transport {
         if let Some(ids) = self.forks.format_header() {
             builder = builder.header(header::FORK, ids);
         }
+        if let total_size @ 1.. = JobContext::get_current().get_size() {
+            builder = builder.header(header::TOTAL_SIZE, total_size);
+        }
         for (name, value) in &request.headers {
             builder = builder.header(*name, value);
         }
@@ -429,6 +433,26 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[tokio::test]
+    async fn request_states_the_size_of_its_context() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let transport =
+            Transport::new(&ClientOptions::new(vec![url.clone()], String::new())).unwrap();
+        let (endpoint, request) = (Endpoint::new(url), Request::new(Method::GET, "/"));
+        let read_head = async {
+            let (mut stream, mut head) = (listener.accept().await.unwrap().0, String::new());
+            while !head.ends_with("\r\n\r\n") {
+                head.push(stream.read_u8().await.unwrap().into());
+            }
+            head
+        };
+        let context = JobContext::get_current();
+        context.raise_size(5000);
+        let send = context.run_async(transport.send(&endpoint, &request));
+        assert!(tokio::join!(send, read_head).1.contains("deltastore-total-size: 5000\r\n"));
+    }
 
     #[tokio::test]
     async fn reply_with_unknown_work_may_pause_after_one_timeout() {

@@ -64,6 +64,8 @@ pub mod header {
     pub const UPLOAD_OFFSET: &str = "deltastore-upload-offset";
     /// The length of a raw upload whose request has no `Content-Length`.
     pub const UPLOAD_LENGTH: &str = "deltastore-upload-length";
+    /// The content bytes of all files of the save or download that a request is a part of.
+    pub const TOTAL_SIZE: &str = "deltastore-total-size";
     /// In a reply the cluster's [`ForkId`](crate::ForkId), and in a request all that the client knows.
     pub const FORK: &str = "deltastore-fork";
     pub const PREFER: &str = "prefer";

@@ -109,6 +109,20 @@ fn find_bearer_token(headers: &HeaderMap) -> Result<&[u8]> {
     }
 }
 
+/// The work on each content raises the size, if the client has stated none or too little.
+fn create_context(access: Access, user: &str, headers: &HeaderMap) -> Result<JobContext> {
+    let class = if access == Access::Save { JobClass::Save } else { JobClass::Read };
+    let context = JobContext::new(class, UserKey::new(user));
+    if let Some(value) = headers.get(header::TOTAL_SIZE) {
+        let text = String::from_utf8_lossy(value.as_bytes());
+        context.raise_size(text.parse().map_err(|_| {
+            let name = header::TOTAL_SIZE;
+            create_request_error(format!("header {name}={text:.50} is not a number of bytes"))
+        })?);
+    }
+    Ok(context)
+}
+
 impl Service {
     pub fn new(name: Name, node: Arc<Node>, secret: ClusterSecret, limits: Limits) -> Arc<Self> {
         Arc::new(Self {
@@ -188,12 +202,11 @@ impl Service {
             let message = format!("query={query:.200} is invalid: this request has no parameter");
             return Err(create_request_error(message).into());
         }
+        let context = create_context(access, principal.get_user(), &parts.headers)?;
         let permit = self.admit_request(access, &principal).await?;
         if access.checks_fork() {
             self.check_fork_ids(&parts.headers)?;
         }
-        let class = if access == Access::Save { JobClass::Save } else { JobClass::Read };
-        let context = JobContext::new(class, UserKey::new(principal.get_user()));
         let parameter_offset = route.get_fixed_path().len();
         let service = self.clone();
         let mut call = Call { service, principal, parts, body, permit, parameter_offset };
@@ -251,5 +264,24 @@ impl Service {
             Access::Monitor | Access::Read => {}
         }
         Ok(permit)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn context_has_the_stated_total_size() {
+        let get_size = |text: &str| {
+            let mut headers = HeaderMap::new();
+            headers.insert(header::TOTAL_SIZE, text.parse().unwrap());
+            let context = create_context(Access::Save, "artist", &headers);
+            context.map(|context| context.get_size()).map_err(|error| error.code)
+        };
+        assert_eq!(get_size("18446744073709551615"), Ok(u64::MAX));
+        for text in ["", "-1", "5 MB", "18446744073709551616"] {
+            assert_eq!(get_size(text), Err(ErrorCode::InvalidRequest));
+        }
     }
 }

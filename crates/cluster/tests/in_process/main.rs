@@ -3,6 +3,7 @@
 mod addresses;
 mod background;
 mod congestion;
+mod contexts;
 mod copies;
 mod dead_node;
 mod fixture;
