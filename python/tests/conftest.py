@@ -15,6 +15,11 @@ from operations import TopologyWriter
 from deltastore import Client
 
 
+@pytest.fixture(autouse=True)
+def disable_content_cache(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("DELTASTORE_CACHE_BYTES", "0")
+
+
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
     stack = AsyncExitStack()

@@ -1,6 +1,7 @@
 """Helpers of the test_server_*.py modules: the CLI, JSON and framed requests, and raw sockets."""
 
 import asyncio
+import hashlib
 import json
 import os
 import socket
@@ -44,6 +45,11 @@ async def run_cli(
     """Run a command with --json against the node of client, and return its document."""
     if client is not None:
         variables |= {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token or ""}
+    # Each workspace stands for a machine of its own, so a clone reads from the cluster.
+    machine = (cwd, arguments) if "clone" in arguments else cwd
+    cache_name = hashlib.sha256(repr(machine).encode()).hexdigest()
+    cache_directory = Path(os.environ["DELTASTORE_CONFIG_DIR"], "caches", cache_name)
+    variables.setdefault("DELTASTORE_CACHE_DIR", str(cache_directory))
     process = await asyncio.create_subprocess_exec(
         find_binary(),
         "--json",

@@ -47,6 +47,7 @@ class Cluster:
             "DELTASTORE_URL": self.manifest["nodes"][site_index]["url"],
             "DELTASTORE_TOKEN": self.manifest["token"],
             "DELTASTORE_CONFIG_DIR": str(self.directory / "config"),
+            "DELTASTORE_CACHE_BYTES": "0",
         }
         command = [self.binary, *arguments, "--json"]
         result = subprocess.run(command, env=environment, cwd=cwd, capture_output=True, check=False)

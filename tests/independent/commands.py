@@ -47,7 +47,10 @@ class Commands:
             cwd=directory,
             env=os.environ
             | self.environment
-            | {"DELTASTORE_CONFIG_DIR": str(config_directory or directory)},
+            | {"DELTASTORE_CONFIG_DIR": str(config_directory or directory)}
+            # Each workspace has a cache of its own, and a clone reads from the cluster.
+            | {"DELTASTORE_CACHE_DIR": f"{directory}.cache"}
+            | ({"DELTASTORE_CACHE_BYTES": "0"} if "clone" in arguments else {}),
             stdout=subprocess.PIPE,
             stderr=subprocess.DEVNULL,
         )

@@ -101,6 +101,8 @@ class Cluster:
             "DELTASTORE_URL": urls,
             "DELTASTORE_TOKEN": token or self.token,
             "DELTASTORE_CONFIG_DIR": str(self.root / "config"),
+            # A scenario's users share a directory, and must each read from the cluster.
+            "DELTASTORE_CACHE_BYTES": "0",
             "TMPDIR": str(self.root),
         }
 

@@ -74,6 +74,10 @@ class Program:
 
     def run_process(self, *arguments, cwd=".", **variables):
         environment = {"DELTASTORE_CONFIG_DIR": str(self.directory / "config")}
+        # Each workspace has a cache of its own, and a clone reads from the cluster.
+        environment["DELTASTORE_CACHE_DIR"] = str(self.directory / "caches" / Path(cwd).name)
+        if "clone" in arguments:
+            environment["DELTASTORE_CACHE_BYTES"] = "0"
         environment |= {f"DELTASTORE_{name.upper()}": str(variables[name]) for name in variables}
         return subprocess.run(
             [self.binary, *arguments],

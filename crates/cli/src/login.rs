@@ -36,7 +36,7 @@ struct SavedLogin {
 }
 
 /// Returns a variable's value without surrounding white space, or `None` if that is empty.
-fn get_variable(name: &str) -> Option<String> {
+pub fn get_variable(name: &str) -> Option<String> {
     let value = std::env::var_os(name)?.to_string_lossy().trim().to_owned();
     (!value.is_empty()).then_some(value)
 }

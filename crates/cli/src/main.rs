@@ -3,6 +3,7 @@
 mod activity;
 #[cfg(target_os = "linux")]
 mod allocator;
+mod content_cache;
 mod context;
 mod exit_status;
 mod files;

@@ -28,6 +28,7 @@ pub use self::print::Printer;
 pub use self::session::Session;
 use self::session::run_online;
 use self::templates::{Template, write_patterns};
+use crate::content_cache::attach_content_cache;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::output::{ProgressBar, ask_question, can_ask, escape_text};
@@ -38,7 +39,7 @@ fn run_with_bars<T>(
     create_bar: impl Fn(u64) -> ProgressBar,
     operation: impl AsyncFnOnce(Remote<'_>) -> deltastore_client::Result<T>,
 ) -> anyhow::Result<T> {
-    let (client, bar) = (context.create_client()?, RefCell::new(None));
+    let (client, bar) = (attach_content_cache(context.create_client()?)?, RefCell::new(None));
     let start_progress = |total| bar.borrow_mut().insert(create_bar(total)).get_progress();
     Ok(context.block_on(operation(Remote { client: &client, start_progress: &start_progress }))?)
 }

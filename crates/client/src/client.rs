@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_cache::ContentCache;
 use deltastore_model::api::{Identity, LayoutReply};
 pub(crate) use deltastore_system::run_blocking;
 use hyper::Method;
@@ -27,6 +28,7 @@ pub struct Client {
     pub(crate) transport: Arc<Transport>,
     pub(crate) retry_timeout: Duration,
     pub(crate) cache_directory: Option<Arc<Path>>,
+    pub(crate) content_cache: Option<Arc<ContentCache>>,
     pub(crate) delta_cache: Option<Arc<DeltaCache>>,
     discovers_nodes: bool,
     topology: Arc<RwLock<Arc<Topology>>>,
@@ -66,6 +68,7 @@ impl Client {
             layout_file,
             retry_timeout: options.retry_timeout,
             cache_directory: None,
+            content_cache: None,
             delta_cache: None,
             discovers_nodes: options.discovers_nodes,
             layout_refresh: Arc::default(),
@@ -84,9 +87,16 @@ impl Client {
         self.transport.forks.add_directory(directory);
     }
 
-    /// Returns a clone whose saves use the deltas and signatures of `cache`.
-    pub fn with_delta_cache(&self, cache: Arc<DeltaCache>) -> Self {
-        Self { delta_cache: Some(cache), ..self.clone() }
+    /// Returns a clone whose downloads read and fill `cache`, and whose saves take bases from it.
+    pub fn with_content_cache(&self, cache: ContentCache) -> Self {
+        Self { content_cache: Some(Arc::new(cache)), ..self.clone() }
+    }
+
+    /// Returns a clone whose saves use the deltas and signatures of a new `DeltaCache` in
+    /// `cache_directory`, and that cache.
+    pub fn with_delta_cache(&self, cache_directory: &Path) -> (Self, Arc<DeltaCache>) {
+        let cache = Arc::new(DeltaCache::new(cache_directory, self.content_cache.clone()));
+        (Self { delta_cache: Some(cache.clone()), ..self.clone() }, cache)
     }
 
     /// Sends any request of the HTTP API and parses its reply; an empty reply parses as `()`. The

@@ -3,6 +3,7 @@
 //! A download is the chunks of one representation of its content: a delta against a local file, the
 //! stored encodings, or the content itself. First chunks are read in batches, and complete most files.
 
+mod cached;
 mod memory;
 mod output;
 mod partial;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use deltastore_cache::ContentCache;
 use deltastore_model::ContentHash;
 use deltastore_model::api::{
     self, CHUNK_BYTES, ReadEntry, ReadHeader, ReadRequest, ReadResult, Representation,
@@ -26,7 +28,7 @@ use hyper::Method;
 
 use self::transfer::{Limits, Transfer};
 use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, plan_batches};
-use crate::client::{run_blocking, run_job};
+use crate::client::run_blocking;
 use crate::endpoint::Endpoint;
 use crate::routing::Route;
 use crate::transport::Request;
@@ -84,6 +86,7 @@ impl ChunkRead {
             base_path: base_path.map(ToString::to_string),
             chunk: Some(0),
             representation: None,
+            lookup_only: false,
         };
         Self { entry, size: content.size }
     }
@@ -173,6 +176,7 @@ fn parse_reply(
 /// What the downloads of one call share.
 struct DownloadSet {
     downloads: Vec<Download>,
+    cache: Option<Arc<ContentCache>>,
     finish: FinishDownload,
     progress: Progress,
     limits: Limits,
@@ -181,7 +185,9 @@ struct DownloadSet {
 
 /// A download after its batch.
 enum Stage {
-    Done(Result<()>),
+    /// Its output is complete and checked.
+    Written,
+    Failed(Error),
     /// It has more chunks, or enough content to use several threads.
     Started(Chunk),
     /// Its only chunk did not give the content.
@@ -189,16 +195,27 @@ enum Stage {
 }
 
 impl DownloadSet {
-    /// Completes download `index` without a request, if its base has the same content.
-    fn copy_equal_base(&self, index: usize) -> Option<Result<()>> {
+    /// Adds the complete outputs of `indexes` to the cache, and then hands them to the caller, who
+    /// may change them or watch them for reads.
+    fn finish_downloads(&self, indexes: &[usize]) -> Vec<(usize, Result<()>)> {
+        if let Some(cache) = &self.cache {
+            let downloads = indexes.iter().map(|&index| &self.downloads[index]);
+            cache.add_files(&Vec::from_iter(downloads.map(|d| (d.version.content, &*d.output))));
+        }
+        indexes.iter().map(|&index| (index, (self.finish)(index))).collect()
+    }
+
+    /// Writes the output of download `index` without a request, if its base has the same content.
+    fn copy_equal_base(&self, index: usize) -> Option<()> {
         let download = &self.downloads[index];
+        download.base.as_ref().filter(|base| base.version.content == download.version.content)?;
         let base = output::open_base(download).ok()?;
         output::write_content(download, &Representation::default(), base, None).ok()?;
         self.progress.add_bytes(download.version.content.size);
-        Some((self.finish)(index))
+        Some(())
     }
 
-    /// Completes download `index` if it is small.
+    /// Writes the output of download `index` if it is small.
     fn use_first_chunk(&self, index: usize, chunk: Result<Chunk>) -> Stage {
         let download = &self.downloads[index];
         let size = download.version.content.size;
@@ -208,13 +225,13 @@ impl DownloadSet {
                 match output::write_content(download, &representation, Arc::new(bytes), None) {
                     Ok(()) => {
                         self.progress.add_bytes(size);
-                        Stage::Done((self.finish)(index))
+                        Stage::Written
                     }
                     Err(error @ Error::InvalidReply(_)) => Stage::Mismatch(error),
-                    Err(error) => Stage::Done(Err(error)),
+                    Err(error) => Stage::Failed(error),
                 }
             }
-            Err(error) => Stage::Done(Err(error)),
+            Err(error) => Stage::Failed(error),
         }
     }
 }
@@ -236,9 +253,10 @@ impl Client {
             Ok(topology) => topology,
             Err(error) => return vec![Err(error); downloads.len()],
         };
-        let items = downloads.iter().enumerate().map(|(index, Download { version, .. })| {
+        let describe_item = |index, Download { version, .. }: &Download| {
             (index, version.storage_key, version.content.size)
-        });
+        };
+        let items = downloads.iter().enumerate().map(|(index, item)| describe_item(index, item));
         let total_bytes = items.clone().map(|(_, _, size)| size).sum();
         let is_short = total_bytes <= SHORT_SET_BYTES_MAX && downloads.len() <= SHORT_SET_COUNT_MAX;
         let batches = match is_short {
@@ -253,6 +271,7 @@ impl Client {
         let (progress, limits) = (progress.clone(), Limits::default());
         let set = Arc::new(DownloadSet {
             downloads,
+            cache: self.content_cache.clone(),
             finish,
             progress,
             limits,
@@ -260,7 +279,7 @@ impl Client {
         });
         let context = JobContext::from_class(JobClass::Read);
         context.raise_size(total_bytes);
-        let mut results = stream::iter(batches)
+        let mut results: Vec<_> = stream::iter(batches)
             .map(|Batch { storage_key, indexes, .. }| {
                 let route = create_route(storage_key);
                 let download = self.clone().download_batch(set.clone(), route, indexes);
@@ -269,6 +288,20 @@ impl Client {
             .buffer_unordered(CONCURRENT_BATCH_COUNT)
             .concat()
             .await;
+        // The cache gives its space to the user's files.
+        let lacks_space =
+            |(_, result): &(usize, Result<()>)| result.as_ref().is_err_and(Error::is_disk_full);
+        if let Some(cache) = set.cache.clone().filter(|_| results.iter().any(lacks_space))
+            && run_blocking(move || cache.evict_all()).await
+        {
+            let failures = results.extract_if(.., |item| lacks_space(item));
+            let items = Vec::from_iter(
+                failures.map(|(index, _)| describe_item(index, &set.downloads[index])),
+            );
+            for Batch { storage_key, indexes, .. } in plan_batches(&topology, items) {
+                results.extend(self.fetch_batch(&set, Route::Content(storage_key), indexes).await);
+            }
+        }
         results.sort_unstable_by_key(|(index, _)| *index);
         results.into_iter().map(|(_, result)| result).collect()
     }
@@ -277,42 +310,61 @@ impl Client {
         self,
         set: Arc<DownloadSet>,
         route: Route<'static>,
-        mut indexes: Vec<usize>,
+        indexes: Vec<usize>,
     ) -> Vec<(usize, Result<()>)> {
-        let has_equal_base = |index: &usize| {
-            let Download { version, base, .. } = &set.downloads[*index];
-            base.as_ref().is_some_and(|base| base.version.content == version.content)
+        let shared_set = set.clone();
+        let search_locally = move || {
+            let is_copied = |index: &usize| shared_set.copy_equal_base(*index).is_some();
+            let (copied, others): (Vec<_>, _) = indexes.into_iter().partition(is_copied);
+            (shared_set.finish_downloads(&copied), shared_set.find_cached(others))
         };
-        let equal_indexes = Vec::from_iter(indexes.iter().copied().filter(has_equal_base));
-        let (shared_set, is_empty) = (set.clone(), equal_indexes.is_empty());
-        let copy_base = move |index| Some((index, shared_set.copy_equal_base(index)?));
-        let copy_bases = move || equal_indexes.into_iter().filter_map(copy_base).collect();
-        let mut results: Vec<_> = run_job(is_empty, copy_bases).await;
-        indexes.retain(|index| results.iter().all(|(copied_index, _)| copied_index != index));
+        let (mut results, (hits, misses)) = run_blocking(search_locally).await;
+        let restore_hits = async {
+            let (mut results, failed) = self.restore_cached(&set, route, hits).await;
+            results.extend(self.fetch_batch(&set, route, failed).await);
+            results
+        };
+        let (restored, fetched) = tokio::join!(restore_hits, self.fetch_batch(&set, route, misses));
+        results.extend(restored.into_iter().chain(fetched));
+        results
+    }
+
+    /// Downloads `indexes` from the site.
+    async fn fetch_batch(
+        &self,
+        set: &Arc<DownloadSet>,
+        route: Route<'_>,
+        indexes: Vec<usize>,
+    ) -> Vec<(usize, Result<()>)> {
         if indexes.is_empty() {
-            return results;
+            return Vec::new();
         }
         let reads =
             Vec::from_iter(indexes.iter().map(|&index| ChunkRead::new(&set.downloads[index])));
         let chunks = self.read_chunks(route, &set.window, &reads).await;
         let shared_set = set.clone();
-        let use_chunk = move |(index, chunk)| (index, shared_set.use_first_chunk(index, chunk));
-        let stages: Vec<_> =
-            run_blocking(move || indexes.into_iter().zip(chunks).map(use_chunk).collect()).await;
-        let complete_download = async |(index, stage): (usize, Stage)| {
-            let first_chunk = match stage {
-                Stage::Done(result) => return (index, result),
-                Stage::Started(chunk) => Ok(chunk),
-                Stage::Mismatch(error) => Err(error),
-            };
-            let transfer = Transfer::new(self.clone(), set.clone(), index);
-            let finish = set.finish.clone();
+        let use_chunks = move || {
+            let (mut written, mut results, mut started) = (Vec::new(), Vec::new(), Vec::new());
+            for (index, chunk) in indexes.into_iter().zip(chunks) {
+                match shared_set.use_first_chunk(index, chunk) {
+                    Stage::Written => written.push(index),
+                    Stage::Failed(error) => results.push((index, Err(error))),
+                    Stage::Started(chunk) => started.push((index, Ok(chunk))),
+                    Stage::Mismatch(error) => started.push((index, Err(error))),
+                }
+            }
+            results.extend(shared_set.finish_downloads(&written));
+            (results, started)
+        };
+        let (mut results, started) = run_blocking(use_chunks).await;
+        let complete_download = async |(index, first_chunk): (usize, Result<Chunk>)| {
+            let (transfer, set) = (Transfer::new(self.clone(), set.clone(), index), set.clone());
             match Box::pin(transfer.run_passes(first_chunk)).await {
-                Ok(()) => (index, run_blocking(move || finish(index)).await),
+                Ok(()) => run_blocking(move || set.finish_downloads(&[index]).remove(0)).await,
                 Err(error) => (index, Err(error)),
             }
         };
-        results.extend(join_all(Vec::from_iter(stages.into_iter().map(complete_download))).await);
+        results.extend(join_all(Vec::from_iter(started.into_iter().map(complete_download))).await);
         results
     }
 

@@ -1,16 +1,17 @@
 //! Chooses how one large input is sent: as a delta if the site holds its base, or else whole.
 
-pub(crate) mod base_copies;
 mod base_trial;
 mod delta_cache;
 mod resumable;
+mod token_delta;
 
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_delta::{
-    EncodeOptions, ReadAt, SIGNATURE_BYTES_MAX, Signature, encode_from_signature,
+    EncodeOptions, ReadAt, SIGNATURE_BYTES_MAX, Signature, SignatureBuilder, copy_and_hash,
+    encode_from_signature,
 };
 use deltastore_model::api::VersionQuery;
 use deltastore_model::{ContentHash, ErrorCode, FilePath, StorageKey};
@@ -71,6 +72,17 @@ fn is_delta_useful(input: &dyn ReadAt, signature: &Signature) -> bool {
     let encoding =
         encode_from_signature(signature, &samples, &EncodeOptions::default(), &mut io::sink());
     encoding.is_ok_and(|(summary, _)| 2 * summary.encoded_bytes <= samples.len() as u64)
+}
+
+/// Returns the signature and the hash of `content`.
+fn compute_signature(content: &dyn ReadAt) -> Option<(Signature, ContentHash)> {
+    let builder = SignatureBuilder::with_short_blocks(content.get_length());
+    let add_part = |offset, bytes: &[u8]| {
+        builder.add_part(offset, bytes);
+        Ok(())
+    };
+    let hash = copy_and_hash(content, &add_part).ok()?.into();
+    Some((Signature::parse(&builder.finish()?).ok()?, hash))
 }
 
 impl Client {

@@ -9,7 +9,6 @@
 //! not from a spawned task.
 
 pub mod commands;
-mod content_cache;
 mod descent;
 mod names;
 mod paths;
@@ -22,6 +21,7 @@ mod similarity;
 mod state;
 mod working_copy;
 mod workspace;
+mod workspace_cache;
 
 pub use self::names::{
     DIRECTORY_MARKER, IGNORE_FILE, LOCKABLE_FILE, STATE_DIRECTORY, check_name, check_portable_path,

@@ -17,8 +17,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
     BaseTrial, ChangeDetails, ChangeSelector, CommitOptions, DepotPosition, DepotState, Download,
-    FileDifference, FinishDownload, IncompleteTree, ListedFile, Listing, Lock, Result, SaveRequest,
-    SavedVersion, Tag, Version, VersionReference,
+    FileDifference, FinishDownload, IncompleteTree, ListedFile, Listing, LocalBase, Lock, Result,
+    SaveRequest, SavedVersion, Tag, Version, VersionReference,
 };
 use deltastore_model::api::{
     AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
@@ -83,6 +83,8 @@ pub trait Cluster {
         downloads: Vec<Download>,
         finish: FinishDownload,
     ) -> Vec<Result<()>>;
+    /// Returns the unchecked file that the user's content cache has for `version`.
+    fn find_cached_base(&self, version: &VersionReference) -> Option<LocalBase>;
     async fn try_base(&self, trial: BaseTrial) -> bool;
     fn preload_base(&self, base: &VersionReference);
     /// Returns `None` if uploads need no preparation.

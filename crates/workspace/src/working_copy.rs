@@ -85,8 +85,6 @@ pub struct Installation {
     /// The working file to replace.
     pub expected: Option<LocalFile>,
     pub mode: FileMode,
-    /// Where to keep the replaced file.
-    pub retained_path: Option<PathBuf>,
 }
 
 /// Computes the hash of a large file with the given state.

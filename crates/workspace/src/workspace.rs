@@ -14,7 +14,6 @@ use crate::commands::lock_holder::{
 };
 use crate::commands::observe::find_unmatched_paths;
 use crate::commands::transfer::copies::update_unrecorded_copies;
-use crate::content_cache::ContentCache;
 use crate::names::{LOST_AND_FOUND, STATE_DIRECTORY, check_name};
 use crate::prefix::Prefix;
 use crate::remote::Cluster;
@@ -26,6 +25,7 @@ use crate::state::table::DiskStateFile;
 use crate::state::{State, StateFile, Update, setting};
 use crate::working_copy::WorkingCopy;
 use crate::working_copy::disk::{Disk, is_write_denied};
+use crate::workspace_cache::WorkspaceCache;
 
 const STATE_FILE: &str = "state";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -35,7 +35,7 @@ pub struct Workspace {
     pub(crate) prefix: Prefix,
     pub(crate) state: State,
     pub(crate) files: Arc<dyn WorkingCopy>,
-    pub(crate) cache: ContentCache,
+    pub(crate) cache: WorkspaceCache,
     pub(crate) holder: LockHolder,
     /// Whether this is a snapshot of a workspace that is read-only or has a running command. It
     /// changes nothing.
@@ -214,7 +214,7 @@ impl Workspace {
 
     fn load(files: Arc<dyn WorkingCopy>, state: State) -> Result<Self> {
         let prefix = Prefix::parse(&state.get_or_default(setting::PREFIX)?)?;
-        let cache = ContentCache::new(files.get_root().join(STATE_DIRECTORY).join("cache"));
+        let cache = WorkspaceCache::new(files.get_root().join(STATE_DIRECTORY).join("cache"));
         let holder = state.get_setting(setting::LOCK_HOLDER)?.unwrap_or_else(|| LockHolder {
             root: format_root(files.get_root()),
             suffix: String::new(),
@@ -224,7 +224,7 @@ impl Workspace {
 
     /// Returns `remote` with the cache of this workspace.
     pub fn connect<'a>(&self, remote: Remote<'a>) -> Connection<'a> {
-        Connection::new(remote, (!self.is_snapshot).then(|| self.cache.get_directory()))
+        Connection::new(remote, (!self.is_snapshot).then(|| self.cache.prepare_directory()))
     }
 
     /// Returns the part of `cluster` that this workspace tracks, for one command.

@@ -141,6 +141,8 @@ fn create_client_command() -> Command {
 pub fn create_command(urls: &str, token: &str, directory: &Path) -> Command {
     let mut command = create_client_command();
     command.current_dir(directory).env("DELTASTORE_URL", urls).env("DELTASTORE_TOKEN", token);
+    // The content cache is then in the configuration directory.
+    command.env_remove("DELTASTORE_CACHE_DIR").env_remove("DELTASTORE_CACHE_BYTES");
     command.env("DELTASTORE_CONFIG_DIR", directory.join("configuration")).stdin(Stdio::null());
     command
 }

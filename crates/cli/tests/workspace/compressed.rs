@@ -33,21 +33,38 @@ fn saves_and_syncs_of_a_compressed_file_move_little_of_it() {
         // A small new file is sent in the save's body, and gets no copy.
         let expected = [[false, false], [path == "large", true], [true, true]];
         assert_eq!([0, 1, 2].map(exchange_edit), expected);
-        for copy in fs::read_dir(author.root.join(".deltastore/cache/bases")).unwrap() {
-            fs::write(copy.unwrap().path(), create_version(plain_length, 7)).unwrap();
-        }
+        // A base of the right length with other streams gives a delta that the node refuses.
+        let base = create_version(plain_length, 2);
+        let mut other = create_version(plain_length, 7);
+        other.resize(base.len(), 0);
+        let cache = deltastore_client::ContentCache::new(&author.cache_directory, 0);
+        let hash = deltastore_model::ContentHash::compute(&base);
+        let file = cache.find_file(deltastore_model::Content { hash, size: base.len() as u64 });
+        fs::write(file.unwrap(), other).unwrap();
         assert_eq!([3, 4].map(exchange_edit), [[false, true], [true, true]]);
     }
+}
+
+#[test]
+fn the_first_edit_after_a_clone_is_a_token_delta() {
+    let cluster = DevCluster::start(2, 1);
+    let proxy = Proxy::start(&cluster.get_urls("b"), |_| Verdict::Forward);
+    User::create_clone(&cluster, "a").save_file("large", create_version(6_000_000, 0), 0);
+    let editor = User::create_clone(&cluster, "b").use_proxy(&proxy);
+    editor.save_file("large", create_version(6_000_000, 1), 0);
+    let byte_count = proxy.take_byte_count();
+    assert!(byte_count < 1_000_000, "byte_count={byte_count}");
+    assert!(User::create_clone(&cluster, "a").take_snapshot() == editor.take_snapshot());
 }
 
 #[test]
 fn a_save_succeeds_while_its_cache_is_deleted() {
     let cluster = DevCluster::start(2, 1);
     let author = User::create_clone(&cluster, "a");
-    let cache_directory = author.root.join(".deltastore/cache");
+    let directories = [author.root.join(".deltastore/cache"), author.cache_directory.clone()];
     let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
         if !line.starts_with("GET") {
-            let _ = fs::remove_dir_all(&cache_directory);
+            directories.iter().for_each(|directory| _ = fs::remove_dir_all(directory));
         }
         Verdict::Forward
     });

@@ -9,6 +9,7 @@ mod branches;
 mod commands;
 mod compressed;
 mod conflicts;
+mod content_cache;
 mod dead_node;
 mod directories;
 #[cfg(target_os = "linux")]

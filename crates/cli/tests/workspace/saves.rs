@@ -134,12 +134,13 @@ fn the_check_for_stale_edits_downloads_only_deltas() {
     };
     for (seed, is_stale, is_damaged) in [(1, false, false), (2, true, false), (3, true, true)] {
         let (path, older) = (&seed.to_string(), create_content(seed, 3 << 20));
-        let (older_id, newer) = (bob.save_file(path, &older, 0), edit_content(&older, 1000));
+        let newer = edit_content(&older, 1000);
+        bob.save_file(path, &older, 0);
         ann.run_json(&["sync", path], 0);
         ann.save_file(path, &newer, 0);
         bob.run_json(&["sync", path], 0);
         if is_damaged {
-            bob.write_file(&format!(".deltastore/cache/replaced/{older_id}"), &newer);
+            bob.damage_cache();
         }
         let edited = edit_content(if is_stale { &older } else { &newer }, 2 << 20);
         bob.write_file(path, edited);

@@ -48,6 +48,7 @@ pub struct User {
     pub root: PathBuf,
     urls: String,
     token: String,
+    pub cache_directory: PathBuf,
     is_proxied: bool,
     has_short_timeout: bool,
 }
@@ -57,6 +58,7 @@ impl User {
     pub fn new(cluster: &DevCluster, site: &str) -> Self {
         let root = tempfile::tempdir_in(cluster.get_directory()).unwrap().keep();
         Self {
+            cache_directory: root.with_extension("cache"),
             root,
             urls: cluster.get_urls(site),
             token: cluster.get_token().into(),
@@ -70,6 +72,15 @@ impl User {
         let user = Self::new(cluster, site);
         user.run_json(&["clone", "game", "."], 0);
         user
+    }
+
+    /// Replaces the bytes of every content in the user's cache, and keeps their lengths.
+    pub fn damage_cache(&self) {
+        let generations = fs::read_dir(self.cache_directory.join("contents")).unwrap();
+        for entry in generations.flat_map(|entry| fs::read_dir(entry.unwrap().path())).flatten() {
+            let path = entry.unwrap().path();
+            fs::write(&path, vec![7; path.metadata().unwrap().len() as usize]).unwrap();
+        }
     }
 
     pub fn use_site(&self, cluster: &DevCluster, site: &str) -> Self {
@@ -99,6 +110,7 @@ impl User {
     pub fn create_command(&self, arguments: &[&str]) -> Command {
         let mut command = create_command(&self.urls, &self.token, &self.root);
         command.env("DELTASTORE_CONFIG_DIR", self.root.with_extension("configuration"));
+        command.env("DELTASTORE_CACHE_DIR", &self.cache_directory);
         if self.is_proxied {
             command.env("DELTASTORE_DISCOVER_NODES", "false");
         }

@@ -7,13 +7,13 @@ use std::io::{self, Write};
 use std::sync::Arc;
 
 use deltastore_delta::{
-    EncodeOptions, ReadAt, Signature, SignatureBuilder, copy_and_hash, encode_delta,
-    encode_from_signature, encode_snapshot, has_compressed_streams, try_token_delta,
+    EncodeOptions, ReadAt, Signature, encode_delta, encode_from_signature, encode_snapshot,
+    has_compressed_streams, try_token_delta,
 };
 use deltastore_model::ContentHash;
 
-use super::base_copies::get_copy_path;
-use super::is_delta_useful;
+use super::token_delta::open_cached_base;
+use super::{compute_signature, is_delta_useful};
 use crate::client::run_blocking;
 use crate::source::{Source, UploadInput};
 use crate::{Client, VersionReference};
@@ -111,13 +111,7 @@ fn encode_like_edit(
     target: &dyn ReadAt,
     length_max: u64,
 ) -> Option<BoundedWriter> {
-    let builder = SignatureBuilder::with_short_blocks(base.get_length());
-    let add_part = |offset, bytes: &[u8]| {
-        builder.add_part(offset, bytes);
-        Ok(())
-    };
-    copy_and_hash(base, &add_part).ok()?;
-    let signature = Signature::parse(&builder.finish()?).ok()?;
+    let (signature, _) = compute_signature(base)?;
     let mut output = BoundedWriter::new(length_max.min(target.get_length() / SMALL_EDIT_DIVISOR));
     encode_from_signature(&signature, target, &EncodeOptions::default(), &mut output).ok()?;
     Some(output)
@@ -188,13 +182,12 @@ impl Client {
 
     async fn run_trial(&self, trial: BaseTrial) -> Option<()> {
         let BaseTrial { input, hash, base, base_input, ratio_max } = trial;
-        let directory = self.cache_directory.as_ref();
-        let copy = directory.map(|directory| get_copy_path(directory, base.content.hash));
-        let base_size = base.content.size;
+        let (cache, base_content) = (self.content_cache.clone(), base.content);
         let open_files = move || {
-            let inputs = copy.map(UploadInput::File).into_iter().chain(base_input);
-            let mut contents = inputs.filter_map(|input| open_input(&input));
-            Some((open_input(&input)?, contents.find(|local| local.get_length() == base_size)))
+            let cached = cache.and_then(|cache| open_cached_base(&cache, base_content));
+            let local = cached.or_else(|| open_input(&base_input?));
+            let local = local.filter(|local| local.get_length() == base_content.size);
+            Some((open_input(&input)?, local))
         };
         let (target, local) = run_blocking(open_files).await?;
         let data = match local {

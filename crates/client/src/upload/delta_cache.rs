@@ -8,18 +8,20 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
+use deltastore_cache::ContentCache;
 use deltastore_delta::{
     EncodeOptions, PART_BYTES, ReadAt, Signature, SignatureBuilder, compute_hash,
-    encode_from_signature,
+    encode_from_signature, has_compressed_streams,
 };
-use deltastore_model::{ContentHash, FilePath};
+use deltastore_model::{Content, ContentHash, FilePath};
 use parking_lot::Mutex;
 
-use super::base_copies::has_copy;
-use super::{BASE_SIZE_RATIO_MAX, is_delta_useful};
+use super::token_delta::open_cached_base;
+use super::{BASE_SIZE_RATIO_MAX, compute_signature, is_delta_useful};
 
 const DIRECTORY_NAME: &str = "signatures";
 /// The deltas of one save that are held in memory. The other files are encoded while they are sent.
@@ -27,6 +29,7 @@ const DELTA_BYTES_MAX: usize = 64 << 20;
 
 pub struct DeltaCache {
     cache_directory: PathBuf,
+    content_cache: Option<Arc<ContentCache>>,
     /// By the hashes of the base and of the target.
     deltas: Mutex<HashMap<(ContentHash, ContentHash), Bytes>>,
     free_bytes: AtomicUsize,
@@ -74,9 +77,10 @@ impl Write for DeltaWriter<'_> {
 }
 
 impl DeltaCache {
-    pub fn new(cache_directory: &Path) -> Self {
+    pub(crate) fn new(cache_directory: &Path, content_cache: Option<Arc<ContentCache>>) -> Self {
         Self {
             cache_directory: cache_directory.into(),
+            content_cache,
             deltas: Mutex::default(),
             free_bytes: DELTA_BYTES_MAX.into(),
         }
@@ -100,16 +104,22 @@ impl DeltaCache {
         &self,
         path: &FilePath,
         input: &dyn ReadAt,
-        base: Option<ContentHash>,
+        base: Option<Content>,
     ) -> io::Result<ContentHash> {
-        if base.is_some_and(|base| has_copy(&self.cache_directory, base)) {
-            // The upload makes a token delta from the copy, and needs no signature.
+        let cached = base.and_then(|base| open_cached_base(self.content_cache.as_ref()?, base));
+        if cached.as_ref().is_some_and(|base| has_compressed_streams(base).unwrap_or(false)) {
+            // The upload makes a token delta from the cached base, and needs no signature.
             self.remove_signature(path);
             return Ok(compute_hash(input)?.into());
         }
+        let base = base.map(|base| base.hash);
+        let sign_cached = |base| {
+            let (signature, hash) = compute_signature(&cached?)?;
+            (hash == base).then_some(signature)
+        };
         let signature = base
             .filter(|_| self.free_bytes.load(Ordering::Relaxed) > 0)
-            .and_then(|base| self.read_signature(path, base))
+            .and_then(|base| self.read_signature(path, base).or_else(|| sign_cached(base)))
             .filter(|signature| {
                 signature.get_base_size() >= input.get_length() / BASE_SIZE_RATIO_MAX
             })
@@ -172,12 +182,14 @@ mod tests {
     #[test]
     fn delta_needs_the_signature_of_its_base_and_free_memory() {
         let directory = tempfile::tempdir().unwrap();
-        let (cache, path) = (DeltaCache::new(directory.path()), FilePath::parse("a/b").unwrap());
+        let (cache, path) =
+            (DeltaCache::new(directory.path(), None), FilePath::parse("a/b").unwrap());
         let mut content = vec![0; 5 * PART_BYTES as usize + 7];
         blake3::Hasher::new().finalize_xof().fill(&mut content);
         let mut save_edit = |base: ContentHash| {
             content.insert(1000, 1);
-            let hash = cache.hash_and_encode(&path, &content, Some(base)).unwrap();
+            let base_content = Content { hash: base, size: content.len() as u64 - 1 };
+            let hash = cache.hash_and_encode(&path, &content, Some(base_content)).unwrap();
             assert_eq!(hash, ContentHash::compute(&content));
             (hash, cache.find_delta(base, hash).map(|delta| delta.len()))
         };

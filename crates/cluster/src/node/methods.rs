@@ -136,6 +136,11 @@ impl Node {
         self.catalog_reader.get_versions(requests).await
     }
 
+    /// Fails as every read of `version` does if its content is purged.
+    pub async fn check_not_purged(&self, version: &Version) -> Result<()> {
+        self.purged.check_read(version).await
+    }
+
     /// Streams `range` of the content of `version`. If the range is the whole content, its last
     /// part is released only after the hash has matched.
     pub async fn read_content(

@@ -31,6 +31,10 @@ pub struct ReadEntry {
     /// With `chunk`: the representation of the earlier chunks. Without it, the node chooses.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub representation: Option<Representation>,
+    /// Asks only whether the version may be read, for a client that has its content. The result is
+    /// `content` with an empty payload, or the failure that the rights or a purge give a read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lookup_only: bool,
 }
 
 /// A byte string from which a client gets a content: concatenated encodings, each a delta against

@@ -53,6 +53,7 @@ struct ReadJob {
     base: Option<Version>,
     chunk: Option<u32>,
     representation: Option<Representation>,
+    lookup_only: bool,
 }
 
 impl ReadJob {
@@ -62,9 +63,11 @@ impl ReadJob {
         version: Result<Version>,
         base: Option<Version>,
     ) -> Self {
-        let ReadEntry { chunk, representation, .. } = entry;
+        let ReadEntry { chunk, representation, lookup_only, .. } = entry;
         let target = version.and_then(|version| match get_content(&version)? {
-            content if content.size <= BATCH_CONTENT_BYTES_MAX || chunk.is_some() => {
+            content
+                if content.size <= BATCH_CONTENT_BYTES_MAX || chunk.is_some() || lookup_only =>
+            {
                 Ok((version, content))
             }
             content => Err(ErrorCode::TooLarge.with_message(format!(
@@ -73,11 +76,12 @@ impl ReadJob {
             ))),
         });
         let base = base.filter(|base| base.entry.content.is_some());
-        Self { index, target, base, chunk, representation }
+        Self { index, target, base, chunk, representation, lookup_only }
     }
 
     fn get_size(&self) -> u64 {
-        let size = self.target.as_ref().map_or(0, |(_, content)| content.size);
+        let target = self.target.as_ref().ok().filter(|_| !self.lookup_only);
+        let size = target.map_or(0, |(_, content)| content.size);
         if self.chunk.is_some() { size.min(CHUNK_BYTES) } else { size }
     }
 }
@@ -108,7 +112,7 @@ impl Reader {
     async fn read_payload(&self, job: &ReadJob) -> Result<(ReadResult, Vec<Bytes>)> {
         let (version, content) = job.target.as_ref().map_err(Clone::clone)?;
         let (node, base) = (&self.service.node, job.base.as_ref());
-        if let Some(index) = job.chunk {
+        if let Some(index) = job.chunk.filter(|_| !job.lookup_only) {
             let mut chunk =
                 node.read_chunk(version, base, job.representation.as_ref(), index).await?;
             if !self.may_disclose(version, content.size, &chunk).await {
@@ -118,7 +122,10 @@ impl Reader {
             }
             return Ok((ReadResult::Chunk(chunk.representation), vec![chunk.bytes]));
         }
-        let (format, payload) = if base.is_some() {
+        let (format, payload) = if job.lookup_only {
+            node.check_not_purged(version).await?;
+            (BodyFormat::Raw, Vec::new())
+        } else if base.is_some() {
             let encoded = node.export_delta(version, base, self.kinds).await?;
             let bytes = encoded.blob.read_bytes(0, encoded.blob.get_length() as usize);
             (get_format(&encoded), vec![bytes.map_err(convert_read_error)?])

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use deltastore_client::{
     BaseTrial, ChangeDetails, ChangeSelector, Client, CommitOptions, DeltaCache, DepotPosition,
     DepotState, Download, Error, FileDifference, FinishDownload, IncompleteTree, ListOptions,
-    ListedFile, Listing, Lock, Method, Progress, Result, Revision, SaveRequest, SaveSource,
-    SavedVersion, Tag, Version, VersionReference,
+    ListedFile, Listing, LocalBase, Lock, Method, Progress, Result, Revision, SaveRequest,
+    SaveSource, SavedVersion, Tag, Version, VersionReference,
 };
 use deltastore_delta::FileSource;
 use deltastore_model::api::{
@@ -45,8 +45,7 @@ impl<'a> Connection<'a> {
             return Self { client: client.clone(), start_progress, delta_cache: None };
         };
         client.add_fork_directory(&directory.with_file_name("forks"));
-        let cache = Arc::new(DeltaCache::new(directory));
-        let client = client.with_cache_directory(directory).with_delta_cache(cache.clone());
+        let (client, cache) = client.with_cache_directory(directory).with_delta_cache(directory);
         Self { client, start_progress, delta_cache: Some(cache) }
     }
 }
@@ -172,6 +171,10 @@ impl Cluster for Connection<'_> {
         self.client.try_base(trial).await
     }
 
+    fn find_cached_base(&self, version: &VersionReference) -> Option<LocalBase> {
+        self.client.find_cached_base(version)
+    }
+
     fn preload_base(&self, base: &VersionReference) {
         self.client.preload_base(base);
     }
@@ -182,7 +185,7 @@ impl Cluster for Connection<'_> {
             cache.hash_and_encode(
                 path,
                 &FileSource::new(file.try_clone()?)?,
-                base.map(|base| base.content.hash),
+                base.map(|base| base.content),
             )
         }))
     }

@@ -327,10 +327,10 @@ impl WorkingCopy for Disk {
     /// truncated working file would look like an edit, and the next save would store it.
     fn install_files(&self, installations: &[&Installation]) -> Vec<Result<Option<FileStat>>> {
         let staged = map_in_parallel(installations.to_vec(), |installation| {
-            let Installation { temporary_path, location, mode, retained_path, .. } = installation;
+            let Installation { temporary_path, location, mode, .. } = installation;
             let staged =
                 StagedFile::create(temporary_path.clone(), self.get_storable_mode(location, *mode));
-            (installation, staged.map(|staged| staged.with_retained_path(retained_path.clone())))
+            (installation, staged)
         });
         let synced = durability::map_syncs(staged, |(installation, staged)| {
             (installation, staged.and_then(|staged| staged.sync_content().map(|()| staged)))

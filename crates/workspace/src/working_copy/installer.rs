@@ -71,14 +71,7 @@ mod tests {
             let temporary_path = root.join(format!("{index}.download"));
             fs::write(&temporary_path, "content").unwrap();
             let location = index.to_string();
-            Installation {
-                temporary_path,
-                size,
-                location,
-                expected: None,
-                mode: FileMode::Regular,
-                retained_path: None,
-            }
+            Installation { temporary_path, size, location, expected: None, mode: FileMode::Regular }
         };
         let installations = sizes.iter().enumerate().map(create_installation).collect();
         Installer::new(Arc::new(Disk::open(root).unwrap()), installations)

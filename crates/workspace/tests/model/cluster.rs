@@ -525,6 +525,10 @@ impl Cluster for MemoryCluster<'_> {
         false
     }
 
+    fn find_cached_base(&self, _version: &VersionReference) -> Option<LocalBase> {
+        None
+    }
+
     fn preload_base(&self, _base: &VersionReference) {}
 
     fn create_hasher(&self) -> Option<UploadHasher> {

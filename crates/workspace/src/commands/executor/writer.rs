@@ -7,11 +7,8 @@ use std::sync::Arc;
 use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionReference};
 use deltastore_model::VersionId;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
-use deltastore_system::run_blocking;
-use futures::future::OptionFuture;
 
 use crate::commands::executor::local_bases::{DownloadBase, find_download_bases};
-use crate::content_cache::ReplacedFile;
 use crate::names::STATE_DIRECTORY;
 use crate::paths::list_ancestors;
 use crate::plan::{Write, WriteSource};
@@ -50,8 +47,6 @@ struct Writer<'a> {
     locator: Locator<'a>,
     directory: PathBuf,
     shard_count: usize,
-    /// By the version that a replaced file holds.
-    retained_paths: HashMap<VersionId, PathBuf>,
     /// By the index of a write that adds a file.
     download_bases: HashMap<usize, DownloadBase>,
     /// With the index of the write of each.
@@ -82,7 +77,7 @@ impl Writer<'_> {
             Some(local) => local.location.clone(),
             None => self.locator.reserve_file(&write.target.path)?,
         };
-        let (mut retained_path, moved) = (None, old.and_then(|old| old.local.as_ref()));
+        let moved = old.and_then(|old| old.local.as_ref());
         let temporary_path = match (&write.source, moved) {
             (WriteSource::Move, Some(moved)) => {
                 // A build tool must see a version as new at its path, as if it were downloaded.
@@ -111,8 +106,6 @@ impl Writer<'_> {
                 let version = write.find_version(&workspace.prefix)?.ok_or_else(message)?;
                 let (output, base) =
                     (self.choose_output_path(index, &version), find_local_base(workspace, write));
-                retained_path =
-                    base.as_ref().and_then(|base| self.retained_paths.remove(&base.version.id));
                 let base = base.or_else(|| find_local_base(workspace, old?));
                 self.downloads.push((
                     self.installations.len(),
@@ -122,15 +115,13 @@ impl Writer<'_> {
             }
         };
         let (size, expected, mode) = (value.content.size, write.local.clone(), value.mode);
-        self.installations.push((
-            index,
-            Installation { temporary_path, size, location, expected, mode, retained_path },
-        ));
+        self.installations
+            .push((index, Installation { temporary_path, size, location, expected, mode }));
         Ok(None)
     }
 
     /// Removes the queued downloads, and returns them by round, each with its base.
-    fn plan_rounds(&mut self) -> BTreeMap<u32, Vec<(usize, Download)>> {
+    fn plan_rounds(&mut self, depot: Option<&Depot<'_>>) -> BTreeMap<u32, Vec<(usize, Download)>> {
         let find_addition = |write_index: usize| {
             let index =
                 self.installations.binary_search_by_key(&write_index, |item| item.0).ok()?;
@@ -146,6 +137,15 @@ impl Writer<'_> {
                 DownloadBase::Local(base) => Some(base),
                 DownloadBase::Addition { write_index, .. } => find_addition(write_index),
             });
+            // An edited or deleted working file no longer holds its parent version.
+            download.base = download.base.or_else(|| {
+                let file = &self.writes[self.installations[index].0].file;
+                let parent =
+                    self.workspace.prefix.create_reference(&file.path, file.base).ok()??;
+                // An equal base is copied without a lookup of the version.
+                let is_other = parent.content != download.version.content;
+                depot.filter(|_| is_other)?.cluster.find_cached_base(&parent)
+            });
             rounds.entry(round).or_default().push((index, download));
         }
         rounds
@@ -156,7 +156,7 @@ impl Writer<'_> {
         let is_download =
             |index: &usize| self.downloads.binary_search_by_key(index, |item| item.0).is_ok();
         let texts = Vec::from_iter((0..self.installations.len()).filter(|i| !is_download(i)));
-        let rounds = self.plan_rounds();
+        let rounds = self.plan_rounds(depot);
         let (write_indexes, installations): (Vec<_>, Vec<_>) =
             self.installations.into_iter().unzip();
         let installer = Arc::new(Installer::new(self.workspace.files.clone(), installations));
@@ -189,24 +189,6 @@ impl Writer<'_> {
             }
         }
     }
-}
-
-fn plan_retention(
-    workspace: &Workspace,
-    writes: &[Write],
-) -> (HashMap<VersionId, PathBuf>, Vec<PathBuf>) {
-    let replaced = writes.iter().filter(|write| write.value.is_some()).filter_map(
-        |Write { file, local, .. }| {
-            let local =
-                local.as_ref().filter(|local| Some(local.value) == file.get_base_value())?;
-            Some(ReplacedFile {
-                id: file.get_base_id()?,
-                local,
-                earlier_bases: &file.earlier_bases,
-            })
-        },
-    );
-    workspace.cache.plan_retention(replaced.collect())
 }
 
 fn remove_files(
@@ -271,9 +253,7 @@ pub async fn perform_writes(
             && !renamed.contains(index)
     };
     remove_files(files, writes, (0..writes.len()).filter(is_removal).collect(), &mut results);
-    let ((retained_paths, obsolete_paths), locator) =
-        (plan_retention(workspace, writes), Locator::new(files));
-    let retains_files = !retained_paths.is_empty();
+    let locator = Locator::new(files);
     let (installations, downloads, used_ids) = Default::default();
     let mut writer = Writer {
         workspace,
@@ -281,7 +261,6 @@ pub async fn perform_writes(
         locator,
         directory,
         shard_count,
-        retained_paths,
         download_bases: find_download_bases(workspace, writes),
         installations,
         downloads,
@@ -292,15 +271,8 @@ pub async fn perform_writes(
             results[index] = writer.start_write(index, value);
         }
     }
-    // Freeing a file's pages takes about as long as downloading the delta of its successor.
-    let remove_obsolete =
-        |paths: Vec<_>| run_blocking(|| map_in_parallel(paths, std::fs::remove_file));
-    let removal = Some(obsolete_paths).filter(|paths| !paths.is_empty()).map(remove_obsolete);
-    futures::join!(OptionFuture::from(removal), writer.install_files(depot, &mut results));
+    writer.install_files(depot, &mut results).await;
     finish_renames(files, writes, &mut results)?;
-    if retains_files {
-        workspace.cache.evict_files();
-    }
     let retained = writes.iter().filter_map(|write| match &write.source {
         WriteSource::Retention(location) if files.has_entry(location) => Some(location.as_str()),
         _ => None,

@@ -110,11 +110,10 @@ async fn find_named_version(
 
 /// Reads the versions of one file.
 struct VersionReader<'a> {
-    workspace: &'a Workspace,
     depot: &'a Depot<'a>,
     parameters: Parameters,
     directory: &'a Path,
-    /// The version that the sync replaced is usually retained, so all others arrive as deltas.
+    /// The content cache usually has one of the versions, so all others arrive as deltas.
     delta_base: Option<LocalBase>,
 }
 
@@ -129,26 +128,14 @@ impl VersionReader<'_> {
 
     /// Returns `None` if the cluster will never serve `version`, which then gives no evidence.
     async fn read_version(&mut self, version: VersionReference) -> Result<Option<ChunkedFile>> {
-        let copy = match self.workspace.cache.find_retained_file(&version).await {
-            Some(retained) => retained,
-            None => {
-                let (file, base) =
-                    (self.directory.join(version.id.to_string()), self.delta_base.clone());
-                let downloads =
-                    vec![Download { version: version.clone(), output: file.clone(), base }];
-                match self
-                    .depot
-                    .cluster
-                    .download_files(downloads, Arc::new(|_| Ok(())))
-                    .await
-                    .remove(0)
-                {
-                    Err(error) if error.get_code().is_some() && !error.is_transient() => {
-                        return Ok(None);
-                    }
-                    result => result.map(|()| LocalBase { file, version })?,
-                }
-            }
+        let (file, base) = (self.directory.join(version.id.to_string()), self.delta_base.clone());
+        // An equal base is copied without a lookup of the version.
+        let base = base.filter(|base| base.version.content != version.content);
+        let downloads = vec![Download { version: version.clone(), output: file.clone(), base }];
+        let mut results = self.depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await;
+        let copy = match results.remove(0) {
+            Err(error) if error.get_code().is_some() && !error.is_transient() => return Ok(None),
+            result => result.map(|()| LocalBase { file, version })?,
         };
         self.delta_base = Some(copy.clone());
         self.read_file(copy.file).await.map(Some)
@@ -234,11 +221,11 @@ async fn find_loaded_version(
     let parameters =
         run_blocking(move || Parameters::choose(&owned_path, size)).await.map_err(convert_error)?;
     let mut reader = VersionReader {
-        workspace,
         depot,
         parameters,
         directory: directory.path(),
-        delta_base: None,
+        delta_base: (candidates.iter().map(|(version, _)| version).chain(&current))
+            .find_map(|version| depot.cluster.find_cached_base(version)),
     };
     let (edited, mut older, mut newer) =
         (reader.read_file(path.clone()).await?, Vec::new(), Vec::new());

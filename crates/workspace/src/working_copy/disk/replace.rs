@@ -28,8 +28,6 @@ pub struct StagedFile {
     path: PathBuf,
     mode: FileMode,
     stat: FileStat,
-    /// Where to keep a hard link to the file that this one replaces, if the volume can.
-    retained_path: Option<PathBuf>,
 }
 
 impl Drop for StagedFile {
@@ -41,7 +39,7 @@ impl Drop for StagedFile {
 impl StagedFile {
     /// Gives `mode` to the regular temporary file `path`.
     pub fn create(path: PathBuf, mode: FileMode) -> io::Result<Self> {
-        let mut staged = Self { path, mode, stat: FileStat::default(), retained_path: None };
+        let mut staged = Self { path, mode, stat: FileStat::default() };
         if mode == FileMode::SymbolicLink {
             staged.rename_aside()?;
             let mut target = Vec::new();
@@ -62,11 +60,6 @@ impl StagedFile {
         platform::start_writeback(&file);
         staged.stat = FileStat::from_file(&file)?;
         Ok(staged)
-    }
-
-    pub fn with_retained_path(mut self, retained_path: Option<PathBuf>) -> Self {
-        self.retained_path = retained_path;
-        self
     }
 
     /// Stages and syncs a copy of the file or the symbolic link `source` at `path`.
@@ -206,11 +199,9 @@ impl Disk {
             staged.rename_aside()?;
         }
         let replaced_path = self.prepare_replacement(&path, expected)?;
-        let link = staged.retained_path.take().filter(|link| fs::hard_link(&path, link).is_ok());
         log.record_move(location, &staged.path.clone(), inode, || {
             replace_entry((directory, name), staged, (&path, expected), replaced_path)
         })
-        .inspect_err(|_| _ = link.map(fs::remove_file))
     }
 
     fn get_temporary_path(&self, location: &str) -> PathBuf {

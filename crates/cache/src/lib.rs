@@ -1,0 +1,288 @@
+//! The content cache that the processes of one operating system user share.
+//!
+//! It is only a hint: any failure is a miss, and nothing is synced. It knows no rights, so a caller
+//! must look a version up at the cluster before it serves that content. All methods block. See
+//! `journal/decisions/content-cache.md`.
+
+mod index;
+mod ledger;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use deltastore_delta::{FileSource, compute_hash};
+use deltastore_model::{Content, ContentHash};
+use deltastore_system::{read_exact_at, write_all_at};
+use parking_lot::Mutex;
+use tempfile::TempPath;
+
+use self::index::{INDEX_BYTES, Index, Location};
+use self::ledger::{Ledger, remove_generations};
+
+pub const DEFAULT_BUDGET_BYTES: u64 = 20 << 30;
+/// A content up to this size is appended to a pack, and a larger one is a file of its own.
+const PACKED_BYTES_MAX: u64 = 64 << 10;
+/// The small contents of one append.
+const APPENDED_COUNT_MAX: usize = 128;
+/// The cache takes at most the space that would be free without it, divided by this.
+const FREE_SPACE_DIVISOR: u64 = 4;
+/// After a failed update of the ledger, such as a timeout of its lock, nothing is added for this long.
+const SUSPENSION: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct Admission {
+    admitted_bytes: u64,
+    resumption_time: Option<Instant>,
+}
+
+/// One command's handle. It adds at most three quarters of the capacity, so that a command with more
+/// content than fits does not write, and evict, all of it.
+pub struct ContentCache {
+    directory: PathBuf,
+    budget_bytes: u64,
+    admission: Mutex<Admission>,
+}
+
+fn open_or_create(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+#[cfg(unix)]
+fn create_private_directory(directory: &Path) -> io::Result<()> {
+    use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+    let metadata = directory.symlink_metadata()?;
+    if !metadata.is_dir() || metadata.uid() != rustix::process::geteuid().as_raw() {
+        return Err(io::ErrorKind::PermissionDenied.into());
+    }
+    match metadata.mode() & 0o077 {
+        0 => Ok(()),
+        _ => fs::set_permissions(directory, fs::Permissions::from_mode(0o700)),
+    }
+}
+
+/// The directory inherits its access control list, which is private in a user's profile.
+#[cfg(not(unix))]
+fn create_private_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)
+}
+
+fn is_packed(content: Content) -> bool {
+    content.size <= PACKED_BYTES_MAX
+}
+
+/// Never writes through a symbolic link.
+fn create_output(output: &Path) -> io::Result<File> {
+    File::create_new(output)
+        .or_else(|_| fs::remove_file(output).and_then(|()| File::create_new(output)))
+}
+
+/// Copies `source`, by a reflink if possible, to a file with the permissions and time of a new one.
+fn copy_as_new_file(source: &Path, output: &Path) -> io::Result<File> {
+    let permissions = create_output(output)?.metadata()?.permissions();
+    fs::remove_file(output)?;
+    fs::copy(source, output)?;
+    fs::set_permissions(output, permissions)?;
+    let file = File::options().read(true).write(true).open(output)?;
+    file.set_modified(SystemTime::now()).map(|()| file)
+}
+
+impl ContentCache {
+    /// Touches no file. The cache owns the subdirectory `contents` of `parent_directory`.
+    pub fn new(parent_directory: &Path, budget_bytes: u64) -> Self {
+        let directory = parent_directory.join("contents");
+        Self { directory, budget_bytes, admission: Mutex::default() }
+    }
+
+    /// Returns the pack or the file that holds `content`.
+    fn get_path(&self, content: Content, location: Location) -> PathBuf {
+        let name = if is_packed(content) { "pack".into() } else { content.hash.to_string() };
+        self.directory.join(location.generation.to_string()).join(name)
+    }
+
+    /// Returns the entry of each of `contents` that was added. It may be evicted or damaged.
+    pub fn find_entries(&self, contents: impl Iterator<Item = Content>) -> Vec<Option<Entry>> {
+        let index = Index::open(&self.directory).ok();
+        let find_entry = |content: Content| {
+            let location = index.as_ref()?.find_location(content.hash)?;
+            Some(Entry { content, path: self.get_path(content, location), offset: location.offset })
+        };
+        contents.map(find_entry).collect()
+    }
+
+    /// Returns a file that should hold `content`, as the base of a delta whose result is checked. A
+    /// small content has none. The caller must not change or link it.
+    pub fn find_file(&self, content: Content) -> Option<PathBuf> {
+        let large_content = Some(content).filter(|&content| !is_packed(content));
+        let entry = self.find_entries(large_content.into_iter()).pop()??;
+        entry.has_file().then_some(entry.path)
+    }
+
+    /// Writes the content of `entry` to the new file `output`, and returns whether that has its hash.
+    /// Otherwise there is no output, and the content can be added again.
+    pub fn restore_entry(&self, entry: &Entry, output: &Path) -> bool {
+        let is_restored = entry.write_checked(output).unwrap_or(false);
+        if !is_restored {
+            let _ = fs::remove_file(output);
+            self.remove_entry(entry);
+        }
+        is_restored
+    }
+
+    /// Forgets a content that is damaged or purged. A small one stays in its pack until that is evicted.
+    pub fn remove_entry(&self, entry: &Entry) {
+        let clear_slot = |index: Index| index.put_location(entry.content.hash, Location::default());
+        let _ = Index::open(&self.directory).and_then(clear_slot);
+        if !is_packed(entry.content) {
+            let _ = fs::remove_file(&entry.path);
+        }
+    }
+
+    /// Adds a copy of each file, which holds its content, unless the cache has a recent one.
+    pub fn add_files(&self, files: &[(Content, &Path)]) {
+        let (small, large): (Vec<_>, Vec<_>) =
+            files.iter().filter(|file| file.0.size > 0).partition(|file| is_packed(file.0));
+        for files in small.chunks(APPENDED_COUNT_MAX) {
+            let _ = self.append_files(files);
+        }
+        for (content, source) in large {
+            let _ = self.add_file(content, |path| fs::copy(source, path).map(drop));
+        }
+    }
+
+    /// Adds a large `content`, which `write` writes to a new path, unless the cache has a recent copy.
+    pub fn add_file(
+        &self,
+        content: Content,
+        write: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if is_packed(content) {
+            return Ok(());
+        }
+        let Some((index, location, _)) = self.admit_contents(&[content])? else { return Ok(()) };
+        let path = self.get_path(content, location);
+        let suffix = format!("{}-{:?}", std::process::id(), std::thread::current().id());
+        let temporary_path = TempPath::try_from_path(path.with_extension(suffix))?;
+        write(&temporary_path)?;
+        temporary_path.persist(path)?;
+        index.put_location(content.hash, location)
+    }
+
+    fn append_files(&self, files: &[(Content, &Path)]) -> io::Result<()> {
+        let contents = Vec::from_iter(files.iter().map(|file| file.0));
+        let Some((index, mut location, admitted)) = self.admit_contents(&contents)? else {
+            return Ok(());
+        };
+        let mut bytes = Vec::new();
+        for (content, source) in admitted.iter().map(|&index| files[index]) {
+            let start = bytes.len();
+            bytes.resize(start + content.size as usize, 0);
+            File::open(source)?.read_exact(&mut bytes[start..])?;
+        }
+        let pack = open_or_create(&self.get_path(contents[0], location))?;
+        write_all_at(&pack, &bytes, location.offset.into())?;
+        for content in admitted.iter().map(|&index| contents[index]) {
+            index.put_location(content.hash, location)?;
+            location.offset += content.size as u32;
+        }
+        Ok(())
+    }
+
+    /// Reserves space for those of `contents` that have no recent copy, and returns their indexes.
+    fn admit_contents(
+        &self,
+        contents: &[Content],
+    ) -> io::Result<Option<(Index, Location, Vec<usize>)>> {
+        create_private_directory(&self.directory)?;
+        let index = Index::create(&self.directory)?;
+        let find_generation = |&content: &Content| {
+            let location = index.find_location(content.hash)?;
+            let exists = is_packed(content) || self.get_path(content, location).exists();
+            exists.then_some(location.generation)
+        };
+        let generations = Vec::from_iter(contents.iter().map(find_generation));
+        let free_bytes = fs4::available_space(&self.directory)?;
+        let reservation = self.update_ledger(|ledger, admitted_bytes| {
+            let share = (free_bytes + ledger.get_total_bytes()) / FREE_SPACE_DIVISOR;
+            let capacity = self.budget_bytes.min(share.saturating_sub(INDEX_BYTES));
+            let recent_bytes_max = capacity / 4 * 3;
+            ledger.evict_generations(capacity);
+            // A content that is used shortly before its eviction is added again.
+            let is_missing = |index: &usize| {
+                let newer_bytes = generations[*index].and_then(|n| ledger.count_newer_bytes(n));
+                newer_bytes.is_none_or(|bytes| bytes > recent_bytes_max)
+            };
+            let indexes = Vec::from_iter((0..contents.len()).filter(is_missing));
+            let size: u64 = indexes.iter().map(|&index| contents[index].size).sum();
+            if size == 0 || *admitted_bytes + size > recent_bytes_max {
+                return None;
+            }
+            *admitted_bytes += size;
+            let packed_size = if is_packed(contents[0]) { size as u32 } else { 0 };
+            Some((ledger.reserve_space(size, packed_size, capacity), indexes))
+        })?;
+        let Some((location, indexes)) = reservation else { return Ok(None) };
+        // It may exist. Unlike `create_dir_all`, this cannot recreate the cache with public permissions.
+        let _ = fs::create_dir(self.directory.join(location.generation.to_string()));
+        Ok(Some((index, location, indexes)))
+    }
+
+    /// Runs `change` with the ledger and this handle's admitted bytes, and deletes what it evicts.
+    fn update_ledger<T>(&self, change: impl FnOnce(&mut Ledger, &mut u64) -> T) -> io::Result<T> {
+        let mut admission = self.admission.lock();
+        if admission.resumption_time.is_some_and(|time| Instant::now() < time) {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let (result, first_generation) =
+            Ledger::update(&self.directory, |ledger| change(ledger, &mut admission.admitted_bytes))
+                .inspect_err(|_| admission.resumption_time = Some(Instant::now() + SUSPENSION))?;
+        drop(admission);
+        first_generation.inspect(|&first| remove_generations(&self.directory, first));
+        Ok(result)
+    }
+
+    /// Gives all space back, for a disk that is full. Returns whether there was any.
+    pub fn evict_all(&self) -> bool {
+        let evict = |ledger: &mut Ledger, admitted_bytes: &mut u64| {
+            let has_contents = ledger.get_total_bytes() > 0;
+            ledger.evict_generations(0);
+            // This command adds nothing more.
+            *admitted_bytes = u64::MAX / 2;
+            has_contents
+        };
+        self.update_ledger(evict).unwrap_or(false)
+    }
+}
+
+/// Where the index says that a content is.
+pub struct Entry {
+    content: Content,
+    path: PathBuf,
+    offset: u32,
+}
+
+impl Entry {
+    fn has_file(&self) -> bool {
+        self.path.metadata().is_ok_and(|file| file.is_file() && file.len() == self.content.size)
+    }
+
+    /// The hash is that of the bytes that the caller gets, whatever happens to the cache meanwhile.
+    fn write_checked(&self, output: &Path) -> io::Result<bool> {
+        let Content { hash, size } = self.content;
+        if is_packed(self.content) {
+            let mut bytes = vec![0; size as usize];
+            read_exact_at(&File::open(&self.path)?, &mut bytes, self.offset.into())?;
+            create_output(output)?.write_all(&bytes)?;
+            return Ok(ContentHash::compute(&bytes) == hash);
+        }
+        if !self.has_file() {
+            return Ok(false);
+        }
+        let copy = FileSource::new(copy_as_new_file(&self.path, output)?)?;
+        Ok(ContentHash::from(compute_hash(&copy)?) == hash)
+    }
+}

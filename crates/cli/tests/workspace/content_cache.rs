@@ -1,0 +1,80 @@
+//! The content cache that the workspaces of one user share.
+
+use std::fs;
+
+use crate::common::proxy::{Proxy, Verdict};
+use crate::common::{DevCluster, create_content};
+use crate::user::User;
+
+/// Two sizes that are packed, one of a single chunk, and one of several chunks.
+const SIZES: [usize; 4] = [30_000, 60_000, 300_000, 5 << 20];
+/// Less than the smallest file.
+const METADATA_BYTES_MAX: u64 = 20_000;
+
+/// Returns the author of files of `SIZES`, and a user who has cloned them.
+fn start_with_clone() -> (DevCluster, User, User) {
+    let cluster = DevCluster::start(2, 1);
+    let author = User::create_clone(&cluster, "a");
+    for size in SIZES {
+        author.write_file(&size.to_string(), create_content(size as u64, size));
+    }
+    author.run_json(&["save", "-m", "add"], 0);
+    let first = User::create_clone(&cluster, "a");
+    (cluster, author, first)
+}
+
+fn create_second_workspace(cluster: &DevCluster, first: &User) -> User {
+    let mut second = User::new(cluster, "a");
+    second.cache_directory = first.cache_directory.clone();
+    second
+}
+
+#[test]
+fn a_second_workspace_downloads_only_what_is_damaged() {
+    let (cluster, author, first) = start_with_clone();
+    let proxy = Proxy::start(&cluster.get_urls("a"), |_| Verdict::Forward);
+    let count_clone_bytes = || {
+        let second = create_second_workspace(&cluster, &first).use_proxy(&proxy);
+        second.run_json(&["clone", "game", "."], 0);
+        assert!(second.take_snapshot() == author.take_snapshot());
+        // A write in place must not reach the cache.
+        SIZES.iter().for_each(|size| fs::write(second.root.join(size.to_string()), "x").unwrap());
+        proxy.take_byte_count()
+    };
+    assert!((0..2).all(|_| count_clone_bytes() < METADATA_BYTES_MAX));
+    first.damage_cache();
+    assert!(count_clone_bytes() > SIZES.iter().sum::<usize>() as u64);
+    assert!(count_clone_bytes() < METADATA_BYTES_MAX);
+}
+
+#[test]
+fn a_purged_or_unreadable_version_is_not_served() {
+    let (cluster, author, first) = start_with_clone();
+    let token = author.create_token(&["--read=game/"]);
+    let revoked = first.use_token(&token);
+    for size in [SIZES[0], SIZES[3]] {
+        author.run_json(&["purge", &format!("game/{size}"), "--yes"], 0);
+    }
+    let second = create_second_workspace(&cluster, &first);
+    second.create_command(&["clone", "game", "."]).output().unwrap();
+    assert_eq!(Vec::from_iter(second.take_snapshot().into_keys()), ["300000", "60000"]);
+
+    author.run_json(&["token", "revoke", "--user", "ada"], 0);
+    fs::remove_file(first.root.join("300000")).unwrap();
+    assert!(!revoked.create_command(&["revert", "300000"]).output().unwrap().status.success());
+    assert!(!first.root.join("300000").exists());
+    first.run_json(&["revert", "300000"], 0);
+    assert!(first.root.join("300000").exists());
+}
+
+#[test]
+fn an_unusable_directory_fails_no_command_and_old_copies_are_removed() {
+    let (_cluster, author, mut first) = start_with_clone();
+    first.cache_directory = first.root.join("30000/cache");
+    let old_copies = ["bases", "replaced"].map(|name| format!(".deltastore/cache/{name}/1"));
+    old_copies.iter().for_each(|path| first.write_file(path, "old"));
+    author.save_file("new", create_content(1, 300_000), 0);
+    first.run_json(&["sync"], 0);
+    assert!(first.take_snapshot() == author.take_snapshot());
+    assert!(old_copies.iter().all(|path| !first.root.join(path).exists()));
+}

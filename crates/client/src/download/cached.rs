@@ -1,0 +1,134 @@
+//! Downloads that the user's content cache completes, once the site has authorized each version.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use deltastore_cache::{ContentCache, Entry};
+use deltastore_model::api::{self, ReadEntry, ReadHeader, ReadRequest, ReadResult};
+use deltastore_model::{Content, ErrorCode};
+use hyper::Method;
+
+use super::spool::Spool;
+use super::{DownloadSet, FRAME_OVERHEAD_BYTES, LocalBase};
+use crate::client::run_blocking;
+use crate::endpoint::Endpoint;
+use crate::routing::Route;
+use crate::transport::Request;
+use crate::{Client, Error, Result, VersionReference};
+
+/// What one lookup counts for in the window of its downloads.
+const LOOKUP_BYTES: u64 = 256;
+
+fn parse_lookups(count: usize, mut body: Bytes) -> Result<Vec<Result<Content>>> {
+    let refuse = |problem: &str| Error::InvalidReply(format!("a batched lookup {problem}"));
+    let mut results = vec![None; count];
+    while let Some((header, _)) =
+        api::split_frame::<ReadHeader>(&mut body).map_err(|error| refuse(&error.message))?
+    {
+        let result = results.get_mut(header.index).ok_or_else(|| refuse("has an unknown index"))?;
+        *result = Some(match header.result {
+            ReadResult::Content { hash, size, .. } => Ok(Content { hash, size }),
+            ReadResult::Chunk(_) => Err(refuse("has a chunk")),
+            ReadResult::Failure(failure) => Err(failure.into()),
+        });
+    }
+    let get_omission = || Err(refuse("omits a version"));
+    Ok(results.into_iter().map(|result| result.unwrap_or_else(get_omission)).collect())
+}
+
+impl DownloadSet {
+    /// Returns the downloads that the cache has an entry for, and the others.
+    pub(super) fn find_cached(&self, indexes: Vec<usize>) -> (Vec<(usize, Entry)>, Vec<usize>) {
+        let Some(cache) = &self.cache else { return (Vec::new(), indexes) };
+        let contents = indexes.iter().map(|&index| self.downloads[index].version.content);
+        let (mut hits, mut misses) = (Vec::new(), Vec::new());
+        for (&index, entry) in indexes.iter().zip(cache.find_entries(contents)) {
+            match entry {
+                Some(entry) => hits.push((index, entry)),
+                None => misses.push(index),
+            }
+        }
+        (hits, misses)
+    }
+
+    /// Returns whether the output of download `index` is now complete and checked.
+    fn restore_output(&self, cache: &ContentCache, index: usize, entry: &Entry) -> bool {
+        let download = &self.downloads[index];
+        let size = download.version.content.size;
+        if size > api::CHUNK_BYTES {
+            Spool::remove_files(download);
+        }
+        let is_restored = cache.restore_entry(entry, &download.output);
+        self.progress.add_bytes(if is_restored { size } else { 0 });
+        is_restored
+    }
+}
+
+impl Client {
+    /// Returns the content cache's file of `version` as a base for downloads, if it has one.
+    pub fn find_cached_base(&self, version: &VersionReference) -> Option<LocalBase> {
+        let file = self.content_cache.as_ref()?.find_file(version.content)?;
+        Some(LocalBase { file, version: version.clone() })
+    }
+
+    /// Returns the results of `hits`, and the indexes of those that must be downloaded after all.
+    /// Those include every refused version, so that a refusal does not depend on the cache.
+    pub(super) async fn restore_cached(
+        &self,
+        set: &Arc<DownloadSet>,
+        route: Route<'_>,
+        hits: Vec<(usize, Entry)>,
+    ) -> (Vec<(usize, Result<()>)>, Vec<usize>) {
+        let Some(cache) = set.cache.clone().filter(|_| !hits.is_empty()) else {
+            return Default::default();
+        };
+        let look_up = |endpoint, pending: Vec<usize>| {
+            let versions = pending.into_iter().map(|hit| &set.downloads[hits[hit].0].version);
+            self.send_lookups(endpoint, versions.collect())
+        };
+        let sizes = vec![LOOKUP_BYTES; hits.len()];
+        let (lookups, set) =
+            (self.run_batch(route, &set.window, &sizes, look_up).await, set.clone());
+        run_blocking(move || {
+            let (mut restored, mut misses, mut results) = (Vec::new(), Vec::new(), Vec::new());
+            for ((index, entry), lookup) in hits.into_iter().zip(lookups) {
+                match lookup {
+                    Ok(content)
+                        if content == set.downloads[index].version.content
+                            && set.restore_output(&cache, index, &entry) =>
+                    {
+                        restored.push(index);
+                    }
+                    Err(error) if error.is_transient() => results.push((index, Err(error))),
+                    Err(error) if error.get_code() == Some(ErrorCode::Purged) => {
+                        cache.remove_entry(&entry);
+                        misses.push(index);
+                    }
+                    _ => misses.push(index),
+                }
+            }
+            results.extend(set.finish_downloads(&restored));
+            (results, misses)
+        })
+        .await
+    }
+
+    async fn send_lookups(
+        &self,
+        endpoint: Arc<Endpoint>,
+        versions: Vec<&VersionReference>,
+    ) -> Result<Vec<Result<Content>>> {
+        let create_entry = |VersionReference { path, id, .. }: &VersionReference| ReadEntry {
+            path: path.to_string(),
+            id: *id,
+            lookup_only: true,
+            ..ReadEntry::default()
+        };
+        let body = ReadRequest { entries: versions.iter().copied().map(create_entry).collect() };
+        let request =
+            Request::new(Method::POST, "/v1/read").with_unknown_work().with_json(&body)?;
+        let mut response = self.transport.send(&endpoint, &request).await?;
+        let reply = response.read_body(versions.len() * FRAME_OVERHEAD_BYTES as usize).await?;
+        parse_lookups(versions.len(), reply)
+    }
+}

@@ -1,0 +1,66 @@
+//! `.deltastore/cache/`: the unsaved texts that commands wrote, and what the client library keeps for
+//! later transfers of this workspace. All of it is checked before use, and may be removed.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use deltastore_model::{Content, ContentHash};
+use deltastore_system::{remove_oldest_files, run_blocking};
+
+use crate::working_copy::disk::inspect::hash_file;
+
+/// Beyond this total, the files that were written last stay.
+const TOTAL_BYTES_MAX: u64 = 1 << 30;
+/// Where releases up to 0.3.1 kept copies of versions.
+const OBSOLETE_DIRECTORY_NAMES: [&str; 2] = ["bases", "replaced"];
+
+pub struct WorkspaceCache {
+    directory: PathBuf,
+}
+
+impl WorkspaceCache {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory }
+    }
+
+    /// Returns the directory, without its obsolete subdirectories.
+    pub fn prepare_directory(&self) -> &Path {
+        for name in OBSOLETE_DIRECTORY_NAMES {
+            let _ = fs::remove_dir_all(self.directory.join(name));
+        }
+        &self.directory
+    }
+
+    /// Removes the oldest files beyond the budget. After a failure, the next call tries again.
+    pub fn evict_files(&self) {
+        remove_oldest_files(&self.directory, TOTAL_BYTES_MAX);
+    }
+
+    fn get_written_path(&self, hash: ContentHash) -> PathBuf {
+        self.directory.join("written").join(hash.to_string())
+    }
+
+    /// Keeps `text`, which has `hash`, and which a command writes to a working file.
+    pub fn keep_written_text(&self, text: &[u8], hash: ContentHash) -> io::Result<()> {
+        let path = self.get_written_path(hash);
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::write(path, text)
+    }
+
+    /// Returns the result of `keep_written_text`, if it is intact.
+    pub async fn find_written_file(&self, content: Content) -> Option<PathBuf> {
+        find_intact_file(self.get_written_path(content.hash), content).await
+    }
+}
+
+/// Returns `path` if it has `content`.
+async fn find_intact_file(path: PathBuf, content: Content) -> Option<PathBuf> {
+    let verify = move || {
+        let input = File::open(&path).ok()?;
+        let is_intact = input.metadata().ok()?.len() == content.size
+            && hash_file(&input, content.size).ok()? == content.hash;
+        is_intact.then_some(path)
+    };
+    run_blocking(verify).await
+}
