@@ -15,7 +15,7 @@ Let S be the latest stored version that the workspace has had, and has not seen 
 | any other content | no parent, so it conflicts with every head that has content |
 | deletion | a deletion of S; without S, `sync` names it and writes the head |
 
-A change of only the case stays a rename if S is the only head, or if no stored version has that spelling. A merge has no base if one side is marked `lost_edit_of` and the other is marked too, or has a rename or copy. Without a base, differing modes keep ours and need a decision; before, either side's executable bit won.
+A change of only the case stays a rename if the only head is S or a recorded parent of a synced version, or if no stored version has that spelling. A merge has no base if one side is marked `lost_edit_of` and the other is marked too, or has a rename or copy. Without a base, differing modes keep ours and need a decision; before, either side's executable bit won.
 
 This removed the setting `LOST_UNDOS` with its second comparison, the sentinel's time, and the comparison of times in merges.
 
@@ -28,8 +28,8 @@ This removed the setting `LOST_UNDOS` with its second comparison, the sentinel's
 
 ## Cost
 
-A version that the workspace had skipped looks like later work. So a lost undo of a skipped deletion or mode now needs `resolve`, a lost undo of a skipped case is only reported, and a deletion after four lost edits must be repeated. The order of an unmerged lost edit and an earlier head is forgotten.
+A version that the workspace had skipped looks like later work. So a lost undo of a skipped deletion or mode now needs `resolve`, and a deletion after 64 lost edits must be repeated. The order of an unmerged lost edit and an earlier head is forgotten.
 
 ## Tests
 
-`tests/acceptance/test_lost_versions.py`, in particular `test_lost_deletion_applies_only_to_a_version_that_the_workspace_has_had`, `test_lost_undo_overrides_no_later_case_or_mode` and `test_sync_keeps_a_lost_undo_of_a_skipped_mode`.
+`tests/acceptance/test_lost_versions.py`, in particular `test_lost_deletion_applies_only_to_a_version_that_the_workspace_has_had`, `test_lost_undo_overrides_no_later_case_or_mode` and `test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode`.

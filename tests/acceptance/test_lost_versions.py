@@ -10,6 +10,7 @@ from test_restore_history import erase_nodes
 
 # A version with this query precedes the lost ones in time, as after an import or with a slow clock.
 EARLY_ORIGIN = {"author": "carl", "time": "2020-01-01T00:00:00Z"}
+EARLIER_BASE_COUNT_MAX = 64
 
 
 @asynccontextmanager
@@ -43,7 +44,7 @@ async def test_sync_keeps_a_lost_change_of_case(tmp_path, has_stored_version):
         assert sorted(await admin.list_head_ids("game/")) == ["game/Art/wall", "game/Hero"]
 
 
-@pytest.mark.parametrize("edit_count", [0, 4])
+@pytest.mark.parametrize("edit_count", [0, 4, EARLIER_BASE_COUNT_MAX])
 @pytest.mark.parametrize("stored_version", ["first", "edited", "new"])
 async def test_lost_deletion_applies_only_to_a_version_that_the_workspace_has_had(
     tmp_path, stored_version, edit_count
@@ -64,7 +65,7 @@ async def test_lost_deletion_applies_only_to_a_version_that_the_workspace_has_ha
             await admin.save_file("game/a", b"colleague", [first])
         elif stored_version == "new":
             await admin.save_file("game/a", b"colleague", **EARLY_ORIGIN)
-        is_unsaved_work = stored_version != "new" and edit_count == 0
+        is_unsaved_work = stored_version != "new" and edit_count < EARLIER_BASE_COUNT_MAX
         if not is_unsaved_work:
             report = await run_cli(admin, "save", "-m", "nothing", cwd=workspace)
             (warning,) = report["locks"]["warnings"]
@@ -78,6 +79,18 @@ async def test_lost_deletion_applies_only_to_a_version_that_the_workspace_has_ha
         expected_status = 3 if len(expected) > 1 else 0
         await run_cli(admin, "save", "-m", "again", cwd=workspace, expected_status=expected_status)
         assert sorted(head["deleted"] for head in await admin.get_heads("game/a")) == expected
+
+
+@pytest.mark.parametrize("edit_count", [5, EARLIER_BASE_COUNT_MAX])
+async def test_many_lost_saves_succeed_their_own_base(tmp_path, edit_count):
+    backup, workspace = tmp_path / "backup", tmp_path / "workspace"
+    async with open_backed_up_file(backup, workspace, b"first") as (cluster, admin, first):
+        for index in range(edit_count):
+            (workspace / "a.txt").write_text(str(index))
+            await run_cli(admin, "save", "-m", "edit", cwd=workspace)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "save", "-m", "again", cwd=workspace)
+        assert [head["parents"] for head in await admin.get_heads("game/a.txt")] == [[first["id"]]]
 
 
 @pytest.mark.parametrize("resolver", ["later", "unsaved", "third"])
@@ -246,15 +259,18 @@ async def test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again(
             assert (await admin.read_file("game/a.txt")).body == b"later"
 
 
-@pytest.mark.parametrize("attribute", ["mode", "mode and text"])
-async def test_sync_keeps_a_lost_undo_of_a_skipped_mode(tmp_path, attribute):
+@pytest.mark.parametrize("attribute", ["case", "mode", "mode and text"])
+async def test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode(tmp_path, attribute):
     backup, author, reader = tmp_path / "backup", tmp_path / "author", tmp_path / "reader"
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client
         await admin.save_file("game/a", b"text\n")
         for workspace in (author, reader):
             await run_cli(admin, "clone", "game", workspace)
-        (author / "a").chmod(0o755)
+        if attribute == "case":
+            await run_cli(admin, "mv", "a", "A", cwd=author)
+        else:
+            (author / "a").chmod(0o755)
         if attribute == "mode and text":
             (author / "a").write_text("skipped\n")
         await run_cli(admin, "save", "-m", "skipped", cwd=author)
@@ -264,10 +280,12 @@ async def test_sync_keeps_a_lost_undo_of_a_skipped_mode(tmp_path, attribute):
         await run_cli(admin, "sync", cwd=reader)
         await restore_in_place(cluster, backup)
         await run_cli(admin, "sync", cwd=reader, expected_status=3)
-        report = await run_cli(admin, "resolve", "a", cwd=reader, expected_status=3)
-        assert "executable" in report["refused"][0]["message"]
-        (reader / "a").write_text("text\n")
-        await run_cli(admin, "resolve", "a", cwd=reader)
+        assert {path.name for path in reader.iterdir()} == {".deltastore", "a"}
+        if attribute != "case":
+            report = await run_cli(admin, "resolve", "a", cwd=reader, expected_status=3)
+            assert "executable" in report["refused"][0]["message"]
+            (reader / "a").write_text("text\n")
+            await run_cli(admin, "resolve", "a", cwd=reader)
         await run_cli(admin, "save", "-m", "again", cwd=reader)
         await run_cli(admin, "clone", "game", tmp_path / "later")
         assert not (tmp_path / "later/a").stat().st_mode & 0o100

@@ -34,7 +34,8 @@ pub fn is_lost_edit(version: &Version) -> bool {
 /// that the cluster has.
 ///
 /// Nothing shows whether another version in `log` precedes the lost one or is later work. So the
-/// new parent is never a head other than `stored`, and the next save conflicts with each such head.
+/// new parent is no head other than `stored`, except to keep a change of case, and the next save
+/// conflicts with each such head.
 pub fn create_lost_state(
     prefix: &Prefix,
     file: &FileState,
@@ -61,7 +62,8 @@ pub fn create_lost_state(
         // A change of case is unsaved work only as a rename. Another head may have decided against it.
         let get_path = |version: &'_ Version| prefix.get_relative_path(&version.path).to_owned();
         let has_other_case = |version: &Version| !has_same_case(&get_path(version), &file.path);
-        if has_other_case(head) && (stored_head.is_some() || log.iter().all(has_other_case)) {
+        let is_ancestor = stored_head.is_some() || file.has_skipped_parent(head.id);
+        if has_other_case(head) && (is_ancestor || log.iter().all(has_other_case)) {
             let base = Some(Base::from_version(head));
             return Ok(FileState {
                 base,

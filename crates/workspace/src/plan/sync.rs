@@ -50,7 +50,10 @@ fn choose_step(file: &FileState, heads: &[Head], policy: ConflictPolicy) -> Step
         Some(head) => FileState::create_at_head(head, heads),
         None => FileState::create_untracked(&file.path),
     };
-    let target = target.succeed_state(file);
+    let mut target = target.succeed_state(file);
+    if let Some(head) = chosen.filter(|head| head.base.value.is_some() && !is_parent(head)) {
+        target.record_skipped_parents(&head.parents);
+    }
     let record_heads =
         |FileState { base, equal_heads, shown_heads, earlier_bases, path, .. }| {
             let has_own_spelling = file.source.is_some() || file.get_base_value().is_none();

@@ -73,7 +73,7 @@ impl Depot<'_> {
         timeout: Duration,
     ) -> Result<Option<FileState>> {
         let mut base = None;
-        for earlier in file.base.into_iter().chain(file.earlier_bases.iter().map(|e| e.base)) {
+        for earlier in file.base.into_iter().chain(file.list_earlier_bases()) {
             if self.look_up_version(key, earlier.id, timeout).await? {
                 base = Some(earlier);
                 break;

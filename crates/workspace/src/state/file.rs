@@ -9,7 +9,10 @@ use deltastore_model::{ChangeId, Content, ContentHash, StorageKey, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// If a restore loses the parent of a file, the latest of them that is stored replaces it.
-const EARLIER_BASE_COUNT_MAX: usize = 4;
+const EARLIER_BASE_COUNT_MAX: usize = 64;
+
+/// The storage key of an `EarlierBase` that has only the id of a parent which a sync skipped.
+const SKIPPED_PARENT_KEY: StorageKey = StorageKey([u8::MAX; 8]);
 
 /// What two copies of a file must share to be equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -179,6 +182,28 @@ impl FileState {
         let has_same_base = self.base == previous.base;
         self.earlier_bases.iter_mut().for_each(|earlier| earlier.may_be_loaded &= has_same_base);
         self
+    }
+
+    /// Records those of `parent_ids`, the parents of `base`, that the working file has never had.
+    pub fn record_skipped_parents(&mut self, parent_ids: &[VersionId]) {
+        for &id in parent_ids {
+            if self.earlier_bases.iter().all(|earlier| earlier.base.id != id) {
+                let base = Base { id, storage_key: SKIPPED_PARENT_KEY, value: None };
+                let index = self.earlier_bases.len().min(1);
+                self.earlier_bases.insert(index, EarlierBase { base, may_be_loaded: false });
+            }
+        }
+    }
+
+    /// Returns the versions that the working file has had before `base`, the latest first.
+    pub fn list_earlier_bases(&self) -> impl Iterator<Item = Base> {
+        let bases = self.earlier_bases.iter().map(|earlier| earlier.base);
+        bases.filter(|base| base.storage_key != SKIPPED_PARENT_KEY)
+    }
+
+    pub fn has_skipped_parent(&self, id: VersionId) -> bool {
+        let skipped = Base { id, storage_key: SKIPPED_PARENT_KEY, value: None };
+        self.earlier_bases.iter().any(|earlier| earlier.base == skipped)
     }
 
     pub fn list_loaded_bases(&self) -> impl Iterator<Item = Base> {
