@@ -38,4 +38,4 @@ The exception for imports was a wrong answer: `at=2010` gave number 0 before an 
 
 A listing of several depots says something about every name, so no bounded set of keys covers it. There the import keeps its times, and the entry
 `Unlist` keeps the depot out of such listings through the latest listed time. Each answer is permanent, but that listing and the depot's own then differ.
-The shared keys that 0.3.1 stored now apply to imports too, because they do not say which depot was read.
+The shared keys that 0.3.1 stored do not say which depot was read. Applying them to imports [replaced the times of unread depots](../bugs/git-import/import-silently-replaces-times.md), so they bind only other saves, as in 0.3.1.

@@ -1,5 +1,6 @@
 """A number or a time never names a second tree, also after an import or a damaged restore."""
 
+import subprocess
 from datetime import UTC, datetime
 
 import pytest
@@ -31,6 +32,30 @@ async def test_import_into_an_empty_depot_keeps_the_number_of_a_time():
         for node in cluster.nodes:
             assert await get_number(node.client, at=READ_TIME) == 0
         assert await get_number(admin, at="2010-01-02T00:00:00Z") == 1
+
+
+def create_repository(path):
+    git = ["git", "-C", path, "-c", "user.name=a", "-c", "user.email=a@example.invalid"]
+    (path / "a").write_text("text")
+    for arguments in (["init"], ["add", "a"], ["commit", "-m", "a", "--date", IMPORTED["time"]]):
+        subprocess.run([*git, *arguments], check=True)
+
+
+async def test_import_stops_before_it_loses_its_times(tmp_path):
+    create_repository(tmp_path)
+    async with open_dev() as cluster:
+        admin, command = cluster.nodes[0].client, ["import", "git", tmp_path]
+        assert await get_number(cluster.nodes[-1].client, at=READ_TIME) == 0
+        error = await run_cli(admin, *command, "game", expected_status=3)
+        assert "--accept-later-times" in error["message"]
+        assert await list_paths(admin) == []
+        assert await get_number(admin, "other/", at="2000-01-01T00:00:00Z") == 0
+        assert (await run_cli(admin, *command, "other"))["warnings"] == []
+        assert await get_number(admin, "other/", at=IMPORTED["time"]) == 1
+        (warning,) = (await run_cli(admin, *command, "game", "--accept-later-times"))["warnings"]
+        assert "change_count=1 got later times" in warning["message"]
+        assert (await get_number(admin, at=READ_TIME), await get_number(admin)) == (0, 1)
+        assert (await run_cli(admin, *command, "game"))["version_count"] == 0
 
 
 async def test_import_keeps_its_times_and_an_earlier_listing_of_all_depots():

@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from conftest import RELEASE_VERSION
+from conftest import RELEASE_VERSION, send_get
 
 
 def create_known_issue(reason):
@@ -249,3 +249,38 @@ def test_import_omits_a_content_that_was_purged_in_a_branch_of_a_release(
     if "game/library" in paths:
         pytest.fail("the import stored the purged content")
     assert (result.returncode, paths) == (1, {"game/first", "game/caller"}), result
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.1", reason="one release suffices")
+def test_import_keeps_its_times_after_a_release_has_read_other_depots(release, current, tmp_path):
+    repository = tmp_path / "repository"
+    commit_file(repository, "first")
+    run_git(repository, "commit", "--amend", "--no-edit", "--date=2015-01-01T00:00:00Z")
+    for index in range(200):
+        target = f"/v1/position?prefix=absent{index}/&at=2020-01-01T00:00:00Z"
+        assert send_get(release, target)[0] == 200
+    release.kill_nodes()
+    current.start_nodes()
+    for depot in (f"game{index}" for index in range(20)):
+        assert current.run_command("import", "git", repository, depot)["warnings"] == []
+        assert current.run_command("ls", f"{depot}/", "--at", "2016-01-01T00:00:00Z")["files"]
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
+@create_known_issue("nothing marks the prefix of a main line that this release imported")
+def test_import_omits_a_saved_content_that_was_purged_in_a_main_line_of_a_release(
+    release, current, tmp_path
+):
+    repository = tmp_path / "repository"
+    commit_file(repository, "first")
+    release.run_command("import", "git", repository, "old")
+    commit_file(repository, "secret")
+    release.run_command("put", repository / "secret", "old/secret")
+    release.kill_nodes()
+    current.start_nodes()
+    current.run_command("purge", "old/secret", "--yes")
+    result = current.run_process("import", "git", repository, "game")
+    paths = {file["path"] for file in current.run_command("ls", "game/")["files"]}
+    if "game/secret" in paths:
+        pytest.fail("the import stored the purged content")
+    assert (result.returncode, paths) == (1, {"game/first"}), result

@@ -26,7 +26,8 @@ def test_lost_version_is_kept_and_named_after_the_release_has_synced():
 
 @pytest.mark.skipif(RELEASE_VERSION != "0.3.1", reason="one release records lost undos")
 def test_pending_lost_undo_becomes_unsaved_work(release, current, tmp_path):
-    release.run_command("init", "game", "author")
+    (tmp_path / "author").mkdir()
+    release.run_command("init", "game", cwd="author")
     (tmp_path / "author/a").write_text("first\n")
     release.run_command("save", "-m", "first", cwd="author")
     release.run_command("clone", "game", "undoer")

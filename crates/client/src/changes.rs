@@ -3,7 +3,8 @@
 use deltastore_model::PathPrefix;
 use deltastore_model::api::{
     ChangeDocument, ChangeFilesQuery, ChangeFilesReply, ChangeSelector, ChangesQuery, ChangesReply,
-    DepotPosition, PositionQuery, TreeVersion, UnfinishedOperation, WAIT_MS_MAX,
+    ClosedTimeQuery, ClosedTimeReply, DepotPosition, PositionQuery, TreeVersion,
+    UnfinishedOperation, WAIT_MS_MAX,
 };
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use hyper::Method;
@@ -68,6 +69,13 @@ impl Client {
     pub async fn get_position_at(&self, prefix: &str, time: Timestamp) -> Result<DepotPosition> {
         let query = PositionQuery { prefix: prefix.into(), change: None, at: Some(time) };
         self.query_depot("/v1/position", prefix, &query).await
+    }
+
+    /// Returns the latest time that a read has fixed in the depot. It needs the import right.
+    pub async fn fetch_closed_time(&self, prefix: &str) -> Result<Option<Timestamp>> {
+        let query = ClosedTimeQuery { prefix: prefix.into() };
+        let reply: ClosedTimeReply = self.query_depot("/v1/closed-time", prefix, &query).await?;
+        Ok(reply.time)
     }
 
     /// Returns the last number that this site has. It asks no other site, so the newest saves may

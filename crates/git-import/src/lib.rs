@@ -15,6 +15,7 @@ mod patterns;
 mod plan;
 mod purges;
 mod settings;
+mod times;
 mod tips;
 mod unconverted;
 mod writer;
@@ -35,6 +36,7 @@ use self::imported::{Imported, list_changes};
 use self::ownership::identify_unmarked_commits;
 use self::plan::Plan;
 use self::purges::{RepositoryPurges, find_purged_blobs};
+use self::times::check_open_times;
 use self::tips::{TipClaims, claim_branch_point, claim_merged_commits, fetch_tip_claims};
 use self::unconverted::find_unconverted_versions;
 use self::writer::{Writer, list_copy_sources};
@@ -47,6 +49,8 @@ pub struct ImportOptions {
     pub tagged_revisions: Vec<String>,
     /// The prefix of each branch, by revision. A branch starts with copies of the main line.
     pub branches: BTreeMap<String, String>,
+    /// Whether to begin a line although a read has closed the times of its commits.
+    pub accepts_later_times: bool,
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -66,8 +70,8 @@ pub struct ImportReport {
     pub conflicts: Vec<String>,
     /// The paths and tags that could not be imported, and the files that are Git LFS pointers.
     pub failures: Vec<Failure>,
-    /// The ignore files with lines that have no effect, the commits whose text is truncated, and the
-    /// tags of no imported commit.
+    /// The ignore files with lines that have no effect, the commits whose text is truncated, the
+    /// tags of no imported commit, and the lines whose changes got later times.
     pub warnings: Vec<Failure>,
 }
 
@@ -332,6 +336,9 @@ impl Planner<'_> {
             let message = "the token may not set author or time (the import right), so nothing was \
                            imported; ask an operator for a token with that right";
             return Err(ErrorCode::Forbidden.with_message(message).into());
+        }
+        for plan in self.plans.iter().filter(|_| !options.accepts_later_times) {
+            check_open_times(self.client, plan).await?;
         }
         if self.add_purged_blobs().await? {
             return Ok(false);

@@ -9,7 +9,7 @@ use deltastore_client::{
     Client, Error, Progress, Result, SaveEntry, SaveRequest, SaveSource, Upload, UploadInput,
     VersionReference,
 };
-use deltastore_model::api::TagRequest;
+use deltastore_model::api::{ChangeDocument, TagRequest};
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
 use deltastore_model::{
     ChangeId, ContentHash, GIT_MERGE_ATTRIBUTE, MERGE_TIME_ATTRIBUTE, OperationMark, Origin,
@@ -31,6 +31,7 @@ use crate::imported::{
 use crate::manifest::Manifest;
 use crate::plan::{Plan, Step};
 use crate::purges::RepositoryPurges;
+use crate::times::{convert_time, describe_later_times, get_step_time};
 
 /// The changes whose files are in temporary files at one time.
 const CHECKOUT_COUNT_MAX: usize = 4;
@@ -53,10 +54,6 @@ pub(super) fn list_copy_sources(history: &History, node_count: usize) -> CopySou
 
 fn truncate_text(text: &str, byte_count: usize) -> String {
     text[..text.floor_char_boundary(byte_count)].into()
-}
-
-fn convert_time(time_s: i64) -> Timestamp {
-    Timestamp::from_second(time_s).unwrap_or(Timestamp::UNIX_EPOCH)
 }
 
 pub(super) fn hash_file(path: &Path) -> io::Result<ContentHash> {
@@ -86,7 +83,9 @@ impl Writer<'_> {
         let mut checkouts = stream::iter(checkouts).buffered(CHECKOUT_COUNT_MAX);
         let Plan { mut history, steps, base_number, .. } = plan;
         let mut saved_changes = Vec::new();
+        let (mut expected_times, mut latest_time) = (HashMap::new(), Timestamp::MIN);
         for step in &steps {
+            latest_time = latest_time.max(get_step_time(step));
             for (index, nodes) in step.changes.iter().enumerate().filter(|(_, n)| !n.is_empty()) {
                 let checkout = checkouts.next().await.expect("each change has a checkout");
                 let checkout = checkout.map_err(describe_git_error)?;
@@ -96,6 +95,7 @@ impl Writer<'_> {
                 let saved =
                     self.client.save_change_after(request, &previous, &Progress::default()).await?;
                 saved_changes.push(saved[0].version.change);
+                expected_times.insert(saved[0].version.change, latest_time);
                 self.report.version_count += saved.len();
                 for (&node, saved) in nodes.iter().zip(&saved) {
                     history.nodes[node].stored = Some(StoredVersion::from_version(&saved.version));
@@ -107,7 +107,13 @@ impl Writer<'_> {
             self.progress.add_bytes(1);
         }
         if !saved_changes.is_empty() {
-            self.check_concurrent_imports(&history.prefix, base_number, &saved_changes).await?;
+            let changes = list_changes(self.client, &history.prefix, base_number).await?;
+            self.report.warnings.extend(describe_later_times(
+                &history.prefix,
+                &changes,
+                &expected_times,
+            ));
+            self.check_concurrent_imports(&history.prefix, changes, &saved_changes).await?;
         }
         Ok(history)
     }
@@ -116,11 +122,10 @@ impl Writer<'_> {
     async fn check_concurrent_imports(
         &self,
         prefix: &str,
-        base_number: u64,
+        mut changes: Vec<ChangeDocument>,
         saved_changes: &[ChangeId],
     ) -> Result<()> {
         let saved_ids = HashSet::<_>::from_iter(saved_changes);
-        let mut changes = list_changes(self.client, prefix, base_number).await?;
         changes.truncate(changes.iter().rposition(|c| saved_ids.contains(&c.id)).unwrap_or(0));
         changes.retain(|change| !saved_ids.contains(&change.id));
         let others = Imported::fetch(self.client, prefix, &changes).await?.commits;

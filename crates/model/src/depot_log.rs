@@ -87,10 +87,17 @@ impl ClosedTimes {
         self.0.is_empty()
     }
 
-    /// Returns the latest time at which `depot` by itself was read.
+    /// Returns the latest time at which `depot` is known to have been read by itself. Only this
+    /// binds an import.
+    pub fn get_named_time_us(&self, depot: &str) -> Option<i64> {
+        let [key, _] = Self::compute_absent_keys(depot);
+        self.0.get(depot).max(self.0.get(&key)).copied()
+    }
+
+    /// Like `get_named_time_us`, and includes the reads that a shared key records.
     pub fn get_depot_time_us(&self, depot: &str) -> Option<i64> {
-        let [key, shared_key] = Self::compute_absent_keys(depot);
-        [depot, &key, &shared_key].iter().filter_map(|key| self.0.get(*key)).max().copied()
+        let [_, shared_key] = Self::compute_absent_keys(depot);
+        self.get_named_time_us(depot).max(self.0.get(&shared_key).copied())
     }
 
     /// Returns the latest time at which a listing omitted the depots without a number.
@@ -182,5 +189,6 @@ mod tests {
     fn shared_keys_of_earlier_releases_still_close_a_depot() {
         let times = ClosedTimes((0..4).map(|index| (format!("/{index}"), 7)).collect());
         assert_eq!(times.get_depot_time_us("game"), Some(7));
+        assert_eq!(times.get_named_time_us("game"), None);
     }
 }

@@ -216,6 +216,12 @@ fn list_history_routes() -> Vec<Route> {
             )
             .with_query::<PositionQuery>()
             .with_reply(describe_json::<DepotPosition>()),
+        route!(GET "/v1/closed-time", Read, changes::get_closed_time)
+            .with_summary(
+                "Get the time after which the next imported change of a depot is numbered",
+            )
+            .with_query::<ClosedTimeQuery>()
+            .with_reply(describe_json::<ClosedTimeReply>()),
         route!(GET "/v1/changes", Read, changes::search_changes)
             .with_summary("List or await the numbered changes of the readable files under a prefix")
             .with_query::<ChangesQuery>()

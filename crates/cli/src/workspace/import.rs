@@ -28,6 +28,9 @@ pub enum ImportCommand {
         /// Also import this git branch, as a branch at DESTINATION [default: PREFIX-NAME]
         #[arg(long = "branch", value_name = "NAME[=DESTINATION]")]
         branches: Vec<String>,
+        /// Import although the depot was read with --at; earlier commits then appear after that time
+        #[arg(long = "accept-later-times")]
+        accepts_later_times: bool,
     },
 }
 
@@ -64,9 +67,16 @@ fn write_report(text: &mut String, report: &ImportReport) {
 }
 
 pub fn run_import(command: ImportCommand, context: &Context) -> anyhow::Result<ExitStatus> {
-    let ImportCommand::Git { repository, prefix, revision, tagged_revisions, branches } = command;
+    let ImportCommand::Git {
+        repository,
+        prefix,
+        revision,
+        tagged_revisions,
+        branches,
+        accepts_later_times,
+    } = command;
     let branches = branches.iter().map(|argument| parse_branch(argument, &prefix)).collect();
-    let options = ImportOptions { revision, tagged_revisions, branches };
+    let options = ImportOptions { revision, tagged_revisions, branches, accepts_later_times };
     let create_bar = |commit_count| ProgressBar::for_count("commits", commit_count);
     let report = run_with_bars(context, create_bar, async |remote| {
         import_git(remote, &repository, &prefix, &options).await

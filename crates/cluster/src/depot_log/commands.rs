@@ -71,6 +71,8 @@ pub(crate) struct Decision {
     pub(super) lock_outcome: Option<LockOutcome>,
     /// Replaces `lock_outcome`; see `decide_acquisition`.
     pub(super) unconfirmed_path: Option<FilePath>,
+    /// For `NumberDepot`, the leader's `ClosedTimes::get_named_time_us`.
+    pub(super) closed_time_us: Option<i64>,
     /// Whether another node may have received the command, and may still carry it out.
     pub(super) has_other_receiver: bool,
 }
@@ -183,8 +185,13 @@ impl SubmitCommand {
             lock_outcome = log.get_lock_outcome(request)?;
         }
         let announcement = LearnLog { partition, head, source: view.name.clone() };
+        let mut closed_time_us = None;
+        if let Command::NumberDepot { depot, .. } = &self.command {
+            closed_time_us = log.catalog.get_closed_times(partition).get_named_time_us(depot);
+        }
         Ok(Some(Decision {
             announcement,
+            closed_time_us,
             lock_outcome,
             unconfirmed_path,
             has_other_receiver: false,

@@ -70,7 +70,10 @@ fn find_open_time_us(
     // Otherwise one listing of all depots would replace the times of every later import.
     let unlisting = (listed_time_us.take_if(|_| version.authored_time_us.is_some()))
         .map(|time_us| LogOperation::Unlist { depot: depot.into(), time_us });
-    let closed_time_us = closed_times.get_depot_time_us(depot).max(listed_time_us);
+    let closed_time_us = match version.authored_time_us {
+        Some(_) => closed_times.get_named_time_us(depot),
+        None => closed_times.get_depot_time_us(depot).max(listed_time_us),
+    };
     Ok((closed_time_us.map_or(i64::MIN, |time_us| time_us.saturating_add(1)), unlisting))
 }
 

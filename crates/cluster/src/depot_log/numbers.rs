@@ -274,6 +274,16 @@ impl DepotLog {
         Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, number).await?.1)
     }
 
+    /// Returns the latest time that a read has closed for imports into `depot`. It closes nothing.
+    pub async fn fetch_closed_time_us(self: &Arc<Self>, depot: &str) -> Result<Option<i64>> {
+        let submit = |_| async {
+            let view = self.rpc.get_view();
+            let command = Command::NumberDepot { depot: depot.into(), close_time_us: None };
+            self.submit_command(&view, view.layout.get_partition(depot), command).await
+        };
+        Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, submit).await?.closed_time_us)
+    }
+
     /// Returns the last number that this site knows, once it is above `after` or `timeout` is over.
     pub async fn wait_for_number(
         self: &Arc<Self>,

@@ -42,6 +42,11 @@ impl Node {
         self.depot_log.number_saved_changes(depot).await
     }
 
+    /// Returns the latest time that a read has closed for imports into `depot`.
+    pub async fn fetch_closed_time_us(&self, depot: &str) -> Result<Option<i64>> {
+        self.depot_log.fetch_closed_time_us(depot).await
+    }
+
     /// Returns the last number that this site knows, once it is above `after` or `timeout` is over.
     pub async fn wait_for_number(
         &self,

@@ -107,6 +107,19 @@ pub struct DepotPosition {
     pub digest: String,
 }
 
+/// The query of `GET /v1/closed-time`, which needs the import right and changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClosedTimeQuery {
+    pub prefix: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+pub struct ClosedTimeReply {
+    /// The latest `at` that a read has fixed in the depot. Every further number gets a later time.
+    pub time: Option<Timestamp>,
+}
+
 /// A numbered change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ChangeDocument {

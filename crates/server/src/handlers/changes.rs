@@ -126,6 +126,14 @@ pub async fn get_position(call: &mut Call) -> HandlerResult {
     reply_json(&DepotPosition { number: change.number, digest: change.digest.to_string() })
 }
 
+pub async fn get_closed_time(call: &mut Call) -> HandlerResult {
+    call.principal.check_import()?;
+    let query: ClosedTimeQuery = call.parse_query()?;
+    let depot = &DepotPrefix::parse(call, &query.prefix)?.depot;
+    let time_us = call.service.node.fetch_closed_time_us(depot).await?;
+    reply_json(&ClosedTimeReply { time: time_us.map(convert_time) })
+}
+
 /// Returns the last number at this site after the wait that `query` allows, and whether numbering
 /// was found to be behind the acknowledged saves.
 async fn find_last_number(
