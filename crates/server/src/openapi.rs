@@ -43,6 +43,10 @@ fn list_parameters(route: &Route, generator: &mut SchemaGenerator) -> Vec<Value>
     if checks_fork(route) {
         parameters.push(describe("Deltastore-Fork", "header", false, &string_schema));
     }
+    if matches!(route.handler, Handler::Authenticated(Access::Read | Access::Save, _)) {
+        let schema = json!({"type": "integer", "minimum": 0});
+        parameters.push(describe("Deltastore-Total-Size", "header", false, &schema));
+    }
     parameters
 }
 
