@@ -58,8 +58,8 @@ impl<K: Copy + Ord, V> Cache<K, V> {
         Ok(value)
     }
 
-    /// Like `get_or_load`, but a concurrent miss waits for the first. `load` must not use the thread
-    /// pool, which could run a waiting caller on its thread.
+    /// Like `get_or_load`, but a concurrent miss waits for the first. `load` must not use the compute
+    /// pool, all of whose workers could be waiting for it.
     pub fn get_or_load_once(
         &self,
         key: K,

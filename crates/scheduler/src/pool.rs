@@ -18,7 +18,7 @@ use crate::JobContext;
 const STEP_BYTES: u64 = 1 << 20;
 /// A caller runs a step that is due within this time itself. Later steps wait for a worker, so that
 /// the callers of large jobs do not compete with the workers for cores.
-const URGENT_LEAD_MAX: Duration = Duration::from_millis(8);
+const URGENT_LEAD_MAX: Duration = Duration::from_millis(16);
 const YIELD_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const LOCK_INVARIANT: &str = "no step runs under the pool's lock";
 
