@@ -6,6 +6,7 @@
 
 mod index;
 mod ledger;
+mod pending;
 #[cfg(test)]
 mod tests;
 
@@ -18,10 +19,10 @@ use deltastore_delta::{FileSource, compute_hash};
 use deltastore_model::{Content, ContentHash};
 use deltastore_system::{read_exact_at, write_all_at};
 use parking_lot::Mutex;
-use tempfile::TempPath;
 
 use self::index::{INDEX_BYTES, Index, Location};
 use self::ledger::{Ledger, remove_generations};
+pub use self::pending::PendingFile;
 
 pub const DEFAULT_BUDGET_BYTES: u64 = 20 << 30;
 /// A content up to this size is appended to a pack, and a larger one is a file of its own.
@@ -160,16 +161,9 @@ impl ContentCache {
         content: Content,
         write: impl FnOnce(&Path) -> io::Result<()>,
     ) -> io::Result<()> {
-        if is_packed(content) {
-            return Ok(());
-        }
-        let Some((index, location, _)) = self.admit_contents(&[content])? else { return Ok(()) };
-        let path = self.get_path(content, location);
-        let suffix = format!("{}-{:?}", std::process::id(), std::thread::current().id());
-        let temporary_path = TempPath::try_from_path(path.with_extension(suffix))?;
-        write(&temporary_path)?;
-        temporary_path.persist(path)?;
-        index.put_location(content.hash, location)
+        let Some(reservation) = self.reserve_file(content)? else { return Ok(()) };
+        write(&reservation.temporary_path)?;
+        reservation.publish_file()
     }
 
     fn append_files(&self, files: &[(Content, &Path)]) -> io::Result<()> {
@@ -245,16 +239,10 @@ impl ContentCache {
         Ok(result)
     }
 
-    /// Gives all space back, for a disk that is full. Returns whether there was any.
-    pub fn evict_all(&self) -> bool {
-        let evict = |ledger: &mut Ledger, admitted_bytes: &mut u64| {
-            let has_contents = ledger.get_total_bytes() > 0;
-            ledger.evict_generations(0);
-            // This command adds nothing more.
-            *admitted_bytes = u64::MAX / 2;
-            has_contents
-        };
-        self.update_ledger(evict).unwrap_or(false)
+    /// Gives all space back, for a disk that is full. This handle then adds nothing more.
+    pub fn evict_all(&self) {
+        *self.admission.lock() = Admission { admitted_bytes: u64::MAX / 2, resumption_time: None };
+        let _ = self.update_ledger(|ledger, _| ledger.evict_generations(0));
     }
 }
 

@@ -1,4 +1,4 @@
-use tempfile::TempDir;
+use tempfile::{TempDir, TempPath};
 
 use super::*;
 
@@ -98,7 +98,7 @@ fn eviction_keeps_the_budget_and_the_contents_in_use() {
             [1, 70, 85, 99].map(|s| fixture.has_content(s, size)),
             [false, false, true, true]
         );
-        assert!(fixture.open_cache().evict_all());
+        fixture.open_cache().evict_all();
         assert_eq!(fixture.count_content_bytes(), 0);
     }
 }

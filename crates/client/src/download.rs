@@ -291,9 +291,8 @@ impl Client {
         // The cache gives its space to the user's files.
         let lacks_space =
             |(_, result): &(usize, Result<()>)| result.as_ref().is_err_and(Error::is_disk_full);
-        if let Some(cache) = set.cache.clone().filter(|_| results.iter().any(lacks_space))
-            && run_blocking(move || cache.evict_all()).await
-        {
+        if let Some(cache) = set.cache.clone().filter(|_| results.iter().any(lacks_space)) {
+            run_blocking(move || cache.evict_all()).await;
             let failures = results.extract_if(.., |item| lacks_space(item));
             let items = Vec::from_iter(
                 failures.map(|(index, _)| describe_item(index, &set.downloads[index])),

@@ -67,6 +67,33 @@ fn a_purged_or_unreadable_version_is_not_served() {
     assert!(first.root.join("300000").exists());
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_full_volume_fails_no_clone_that_would_fit_without_the_cache() {
+    let (_cluster, author, first) = start_with_clone();
+    // A download needs space for its encoding too, so the cache must have more than the tree.
+    author.save_file("extra", create_content(2, 6 << 20), 0);
+    author.run_json(&["rm", "extra"], 0);
+    author.run_json(&["save", "-m", "remove"], 0);
+    let directory = tempfile::tempdir().unwrap();
+    let script = format!(
+        r#"cd {directory:?}; mkdir volume; mount -t tmpfs -o size=300m none volume
+        export DELTASTORE_CACHE_DIR=$PWD/volume/cache
+        clone() {{ "$0" clone game $1; diff -r -x .deltastore $1 {expected:?}; rm -r $1; }}
+        fill() {{ head -c 300m /dev/zero > volume/filler || truncate -s -$1 volume/filler; }}
+        count_kilobytes() {{ du -sk volume/cache | cut -f 1; }}
+        "$0" clone game volume/first --change 2; rm -r volume/first
+        test $(count_kilobytes) -gt 11000
+        fill 2m; clone volume/second; test $(count_kilobytes) -lt 100
+        fill 0; clone outside"#,
+        directory = directory.path(),
+        expected = author.root,
+    );
+    let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-exc", &script];
+    let output = crate::unix::run_wrapped(&first, &wrapper, &[]);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
 #[test]
 fn an_unusable_directory_fails_no_command_and_old_copies_are_removed() {
     let (_cluster, author, mut first) = start_with_clone();

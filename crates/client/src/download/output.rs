@@ -12,7 +12,7 @@ use deltastore_model::api::{BATCH_CONTENT_BYTES_MAX, CHUNK_BYTES, Representation
 
 use super::partial::PartialFile;
 use super::{Download, check_hash};
-use crate::{DeltaCache, Error, Result, VersionReference};
+use crate::{Client, Error, Result, VersionReference};
 
 /// One encoding of a representation.
 struct Slice(Arc<dyn ReadAt>, Range<u64>);
@@ -78,12 +78,12 @@ pub(super) fn convert_decode_error(error: DeltaError, version: &VersionReference
 }
 
 /// Writes the content that `bytes` represent to the output, and checks its hash. After a failure
-/// there is no output.
+/// there is no output. With `client`, it also fills that client's caches.
 pub(super) fn write_content(
     download: &Download,
     representation: &Representation,
     bytes: Arc<dyn ReadAt>,
-    cache: Option<&DeltaCache>,
+    client: Option<&Client>,
 ) -> Result<()> {
     let Download { version, .. } = download;
     let (size, convert_error) =
@@ -92,12 +92,16 @@ pub(super) fn write_content(
     // Only a workspace that has saved the file is likely to need its signature. A download that
     // does not replace the signed content, such as one for a comparison, must leave that.
     let base = download.base.as_ref().filter(|_| size > BATCH_CONTENT_BYTES_MAX);
-    let cache = cache.filter(|cache| {
+    let cache = client.and_then(|client| client.delta_cache.as_ref()).filter(|cache| {
         base.is_some_and(|base| cache.has_signature(&version.path, base.version.content.hash))
     });
     let signature = cache.map(|_| SignatureBuilder::with_short_blocks(size));
     let (output, is_large) = (PartialFile::create(&download.output)?, size > CHUNK_BYTES);
+    let content_cache =
+        client.filter(|_| is_large).and_then(|client| client.content_cache.as_ref());
+    let copy = content_cache.and_then(|cache| cache.start_file(version.content, &download.output));
     let write_at = |offset, bytes: &[u8]| {
+        copy.as_ref().inspect(|copy| copy.write_at(bytes, offset));
         signature.as_ref().inspect(|signature| signature.add_part(offset, bytes));
         let write = if is_large { PartialFile::write_through } else { PartialFile::write_at };
         write(&output, bytes, offset).map_err(io::Error::other)
@@ -107,6 +111,9 @@ pub(super) fn write_content(
         check_hash(copy_and_hash(&content, &write_at).map_err(convert_error)?.into(), version)
     };
     fill_output().inspect_err(|_| drop(output.remove()))?;
+    if let Some(copy) = copy {
+        copy.commit_file();
+    }
     if let Some((cache, signature)) = cache.zip(signature) {
         cache.write_signature(&version.path, version.content.hash, &signature);
     }

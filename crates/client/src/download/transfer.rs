@@ -255,7 +255,7 @@ impl Transfer {
                 let hash = hash.map_err(|error| convert_decode_error(error, &download.version))?;
                 return check_hash(hash.into(), &download.version);
             }
-            write_content(download, &representation, bytes, transfer.client.delta_cache.as_deref())
+            write_content(download, &representation, bytes, Some(&transfer.client))
         };
         run_blocking(rebuild).await.map_err(|error| match error {
             Error::InvalidReply(_) => Interruption::Mismatch(error),
