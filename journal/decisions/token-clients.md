@@ -33,7 +33,7 @@ The release's sync is a lower bound for a node that restores the versions and se
 ## Decision
 
 The client makes the delta if it has a copy, and always applies one. It is as fast on a LAN, 3.5 and 4.5 times faster on the slow link, and takes work off the
-nodes. Copies are kept only of compressed files that this workspace saved, up to 1 GiB, and are written while the save waits for the WAN. A build machine has none.
+nodes. Copies are kept only of compressed files that this workspace saved, up to 1 GiB, and are written while the save waits for the WAN. A build machine has none. The [content cache](content-cache.md) has since replaced these copies.
 
 ## The goal of 385 ms is missed
 
