@@ -41,6 +41,7 @@ These times omit the cache's later writeback, which doubles the bytes that the d
 
 A clone of 100,000 files of 2 kB on ext4 took 13 to 19 s with 0.3.1, 10 to 14 s with an empty cache, and 12 to 19 s with a full one, with CPU times from 30 to 106 s for all: the creation of working files dominates, and noise hides the rest.
 With the workspace on tmpfs it took 4.4 to 6.4 s against 4.7, 5.0 and 14.1 s (14.1 s also with the cache off, just before), and 11 s of CPU time against 11, 16 and 22 s. That excess is not explained; the threads may spin on the locks of the index and the pack.
+A second clone of 20,000 files moved 13.7 MB, for files of 1 kB and of 9 kB alike: the listing and the lookups, and no content.
 
 Not built:
 
