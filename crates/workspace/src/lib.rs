@@ -27,9 +27,13 @@ pub use self::names::{
     DIRECTORY_MARKER, IGNORE_FILE, LOCKABLE_FILE, STATE_DIRECTORY, check_name, check_portable_path,
 };
 pub use self::paths::quote_argument;
+pub use self::plan::merge_trees::{
+    Merged, MergedFile, MergedTree, PathConflict, Side, merge_trees,
+};
 pub use self::plan::pick::PickPolicy;
 pub use self::plan::save::{create_copy_source, split_entries};
 pub use self::plan::sync::ConflictPolicy;
+pub use self::plan::tree::{PathKey, Tree, TreeEntry, TreePath};
 pub use self::remote::client::{Connection, Remote};
 pub use self::remote::depot::Depot;
 pub use self::remote::{CONCURRENT_REQUEST_COUNT, Cluster, UploadHasher};

@@ -9,6 +9,7 @@ pub(crate) mod constraints;
 pub(crate) mod history;
 pub(crate) mod lost_versions;
 pub(crate) mod merge_outcome;
+pub(crate) mod merge_trees;
 pub(crate) mod pick;
 pub(crate) mod renames;
 pub(crate) mod resolve;
@@ -18,6 +19,7 @@ pub(crate) mod spelling;
 pub(crate) mod sync;
 pub(crate) mod text;
 pub(crate) mod transfer;
+pub(crate) mod tree;
 
 use std::collections::BTreeSet;
 
