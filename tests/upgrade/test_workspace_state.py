@@ -81,3 +81,39 @@ def test_revert_keeps_an_edited_copy_of_the_release(release, current, tmp_path):
     (tmp_path / "ann/renamed").write_text("discarded")
     current.run_command("revert", "renamed", cwd="ann")
     assert not (tmp_path / "ann/renamed").exists()
+
+
+def create_text(**replaced_lines):
+    return "".join(replaced_lines.get(f"line_{index}", f"{index}") + "\n" for index in range(200))
+
+
+def save_texts(release, tmp_path, *texts):
+    """Saves each text in the workspace ann. The workspace bob has the first, and then the last."""
+    release.run_command("clone", "game", "ann")
+    for index, text in enumerate(texts):
+        (tmp_path / "ann/a").write_text(text)
+        release.run_command("save", "-m", "edit", cwd="ann")
+        if index == 0:
+            release.run_command("clone", "game", "bob")
+    release.run_command("sync", cwd="bob")
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.1", reason="only this release has the record")
+def test_stale_edit_is_refused_after_a_saved_rename_of_the_release(release, current, tmp_path):
+    save_texts(release, tmp_path, create_text(), create_text(line_5="ann"))
+    release.run_command("mv", "a", "b", cwd="bob")
+    release.run_command("save", "-m", "rename", cwd="bob")
+    release.kill_nodes()
+    current.start_nodes()
+    (tmp_path / "bob/b").write_text(create_text(line_100="bob"))
+    assert current.run_command("save", "-m", "stale", cwd="bob", status=3)["files"] == []
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.1", reason="only this release has the record")
+def test_unsaved_undo_of_the_release_is_no_stale_edit(release, current, tmp_path):
+    texts = create_text(), create_text(line_5="bad"), create_text(line_5="bad", line_50="good")
+    save_texts(release, tmp_path, *texts)
+    release.run_command("undo", "2", cwd="bob")
+    release.kill_nodes()
+    current.start_nodes()
+    assert len(current.run_command("save", "-m", "undo", cwd="bob")["files"]) == 1

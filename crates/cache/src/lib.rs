@@ -72,6 +72,9 @@ fn create_private_directory(directory: &Path) -> io::Result<()> {
     fs::create_dir_all(directory)
 }
 
+/// No user has a directory of this name, and no workspace saves one.
+pub const CACHE_DIRECTORY: &str = ".deltastore-cache";
+
 fn is_packed(content: Content) -> bool {
     content.size <= PACKED_BYTES_MAX
 }
@@ -93,9 +96,9 @@ fn copy_as_new_file(source: &Path, output: &Path) -> io::Result<File> {
 }
 
 impl ContentCache {
-    /// Touches no file. The cache owns the subdirectory `contents` of `parent_directory`.
+    /// Touches no file. The cache owns the subdirectory `CACHE_DIRECTORY` of `parent_directory`.
     pub fn new(parent_directory: &Path, budget_bytes: u64) -> Self {
-        let directory = parent_directory.join("contents");
+        let directory = parent_directory.join(CACHE_DIRECTORY);
         Self { directory, budget_bytes, admission: Mutex::default() }
     }
 

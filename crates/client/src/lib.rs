@@ -36,7 +36,7 @@ pub use branch::{BranchOptions, BranchReport, normalize_prefix, strip_directory}
 pub use catalog::{Changes, ListOptions, Listing, VersionReference, ignore_error};
 pub use changes::{ChangeDetails, IncompleteTree};
 pub use client::{Client, create_idempotency_key};
-pub use deltastore_cache::{ContentCache, DEFAULT_BUDGET_BYTES};
+pub use deltastore_cache::{CACHE_DIRECTORY, ContentCache, DEFAULT_BUDGET_BYTES};
 pub use deltastore_model::api::{
     ChangeDocument, ChangeSelector, ChangesQuery, Continuity, DepotPosition, FeedPosition,
     FileDifference, FileDocument as ListedFile, LockDocument as Lock, PollRequest,

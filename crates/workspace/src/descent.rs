@@ -56,6 +56,8 @@ pub struct Comparison {
     pub may_be_reversal: bool,
     /// Whether the file has a chunk or a pair of lines that the change removed.
     pub restores_any: bool,
+    /// Whether the file has all that the change added, and nothing that it removed.
+    pub keeps_all: bool,
 }
 
 /// Returns how many of the keys of `counts` are in each combination of the three files.
@@ -92,6 +94,7 @@ pub fn compare_files(
         is_reversal: restores_lines || restores_shingles(files, chunk_counts)?,
         may_be_reversal: is_related && restored + only_newer > 0,
         restores_any: restored > 0,
+        keeps_all: kept > 0 && restored + only_newer == 0,
     })
 }
 

@@ -1,6 +1,6 @@
 //! The names that a workspace reserves, and those that a platform cannot create.
 
-use deltastore_client::{Error, Result};
+use deltastore_client::{CACHE_DIRECTORY, Error, Result};
 pub use deltastore_model::api::{IGNORE_FILE, LOCKABLE_FILE};
 use deltastore_model::fold_path;
 
@@ -25,7 +25,7 @@ pub fn create_temporary_name(path: &str) -> String {
 
 /// Returns whether an entry with `folded_name` is never saved and never written.
 pub fn is_reserved(folded_name: &str) -> bool {
-    [STATE_DIRECTORY, GIT_DIRECTORY].contains(&folded_name)
+    [STATE_DIRECTORY, GIT_DIRECTORY, CACHE_DIRECTORY].contains(&folded_name)
         || folded_name.starts_with(TEMPORARY_PREFIX)
 }
 
@@ -42,7 +42,7 @@ fn refuse_name(name: &str, cause: Option<&str>, remedy: &str) -> Result<()> {
 /// Refuses a name that is reserved, or that this platform cannot create.
 pub fn check_name(name: &str) -> Result<()> {
     let cause = if name.starts_with('.') && is_reserved(&fold_path(name)) {
-        Some("is reserved for the state of a workspace or a git repository")
+        Some("is reserved for the content cache, or the state of a workspace or a git repository")
     } else if cfg!(windows) {
         find_windows_name_error(name)
     } else if cfg!(target_os = "macos") {

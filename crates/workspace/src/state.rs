@@ -113,6 +113,7 @@ impl State {
             _ => {}
         }
         migration::convert_lost_undos(&mut state)?;
+        migration::convert_rename_origins(&mut state)?;
         Ok(state)
     }
 

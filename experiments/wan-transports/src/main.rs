@@ -13,8 +13,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use clap::{Parser, ValueEnum};
 use deltastore_runtime::{
-    CertificateAuthority, Network, PeerAddress, Priority, RequestHandler, TcpNetwork,
-    TransportOptions,
+    CertificateAuthority, Network, PeerAddress, RequestHandler, TcpNetwork, TransportOptions,
 };
 use futures::future::BoxFuture;
 use quinn::congestion::{BbrConfig, ControllerFactory, CubicConfig};
@@ -110,21 +109,21 @@ impl Link {
         };
         let (address, is_remote) = (addresses[1].to_string().into(), reflector_address.is_some());
         let link = Self { network, address, is_remote };
-        link.clone().time_call(Priority::Interactive, vec![0; padding_bytes].into()).await?;
+        link.clone().time_call(false, vec![0; padding_bytes].into()).await?;
         Ok(link)
     }
 
-    async fn time_call(self, priority: Priority, request: Bytes) -> Result<Duration> {
+    async fn time_call(self, is_bulk: bool, request: Bytes) -> Result<Duration> {
         let start = Instant::now();
         let peer = PeerAddress { address: &self.address, is_remote: self.is_remote };
-        self.network.call_peer(peer, priority, request).await?;
+        self.network.call_peer(peer, is_bulk, request).await?;
         Ok(start.elapsed())
     }
 
     /// Returns the calls per second of `task_count` closed loops.
     async fn measure_rate(
         &self,
-        priority: Priority,
+        is_bulk: bool,
         byte_count: usize,
         task_count: usize,
         duration_s: u64,
@@ -135,7 +134,7 @@ impl Link {
             let (link, call_count, request) = (self.clone(), call_count.clone(), request.clone());
             tasks.spawn(async move {
                 loop {
-                    link.clone().time_call(priority, request.clone()).await?;
+                    link.clone().time_call(is_bulk, request.clone()).await?;
                     call_count.fetch_add(1, Ordering::Relaxed);
                 }
             });
@@ -154,14 +153,10 @@ impl Link {
         call_count: usize,
         interval_ms: u64,
     ) -> Result<String> {
-        let priority = if byte_count <= INTERACTIVE_BYTES_MAX {
-            Priority::Interactive
-        } else {
-            Priority::Bulk
-        };
+        let is_bulk = byte_count > INTERACTIVE_BYTES_MAX;
         let mut calls = JoinSet::new();
         for _ in 0..call_count {
-            let call = self.clone().time_call(priority, vec![1; byte_count].into());
+            let call = self.clone().time_call(is_bulk, vec![1; byte_count].into());
             calls.spawn(async { timeout(CALL_TIMEOUT, call).await.unwrap_or(Ok(CALL_TIMEOUT)) });
             sleep(Duration::from_millis(interval_ms)).await;
         }
@@ -176,10 +171,9 @@ impl Link {
 async fn measure_loopback(link: &Link) -> Result<()> {
     let workloads = [(200, 1), (200, 16), (200, 256), (CHUNK_BYTES, CHUNK_WINDOW)];
     for (byte_count, task_count) in workloads {
-        let priority =
-            if byte_count < CHUNK_BYTES { Priority::Interactive } else { Priority::Bulk };
+        let is_bulk = byte_count >= CHUNK_BYTES;
         let (cpu_start, duration_s) = (cpu_time::ProcessTime::now(), 2);
-        let rate = link.measure_rate(priority, byte_count, task_count, duration_s).await?;
+        let rate = link.measure_rate(is_bulk, byte_count, task_count, duration_s).await?;
         let cpu_us = cpu_start.elapsed().as_secs_f64() * 1e6 / (rate * duration_s as f64);
         let megabytes_per_s = rate * byte_count as f64 / 1e6;
         println!(
@@ -199,7 +193,7 @@ async fn measure_wan(link: &Link) -> Result<()> {
     }
     let (cpu_start, duration_s) = (cpu_time::ProcessTime::now(), 20);
     let (rate, latency) = tokio::try_join!(
-        link.measure_rate(Priority::Bulk, CHUNK_BYTES, CHUNK_WINDOW, duration_s),
+        link.measure_rate(true, CHUNK_BYTES, CHUNK_WINDOW, duration_s),
         link.measure_latency(30_000, 5 * duration_s as usize, 200)
     )?;
     let core_count = cpu_start.elapsed().as_secs_f64() / duration_s as f64;

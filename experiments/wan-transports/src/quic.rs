@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use deltastore_runtime::{
-    MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, Priority, RequestHandler, TlsIdentity,
+    MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, RequestHandler, TlsIdentity,
 };
 use futures::future::BoxFuture;
 use quinn::congestion::ControllerFactory;
@@ -70,9 +70,9 @@ impl QuicNetwork {
         Ok(Self(endpoint.connect_with(client_config, peer_address, SERVER_NAME)?.await?))
     }
 
-    async fn exchange_messages(&self, priority: Priority, request: Bytes) -> Result<Bytes> {
+    async fn exchange_messages(&self, is_bulk: bool, request: Bytes) -> Result<Bytes> {
         let (mut sender, mut receiver) = self.0.open_bi().await?;
-        sender.set_priority(-(priority as i32))?;
+        sender.set_priority(-i32::from(is_bulk))?;
         sender.write_chunk(request).await?;
         sender.finish()?;
         Ok(receiver.read_to_end(MESSAGE_BYTES_MAX).await?.into())
@@ -83,11 +83,11 @@ impl Network for QuicNetwork {
     fn call_peer<'a>(
         &'a self,
         _: PeerAddress<'a>,
-        priority: Priority,
+        is_bulk: bool,
         request: Bytes,
     ) -> BoxFuture<'a, Result<Bytes, NetworkError>> {
         Box::pin(async move {
-            let reply = self.exchange_messages(priority, request).await;
+            let reply = self.exchange_messages(is_bulk, request).await;
             reply.map_err(|error| NetworkError::Disconnected(format!("{error:#}")))
         })
     }

@@ -181,3 +181,13 @@ fn put_repeats_the_pending_key_of_version_0_3_0_only_for_equal_bytes() {
         assert_eq!(ann.get_log("new").len(), 1);
     }
 }
+
+#[test]
+fn a_cache_inside_a_workspace_is_never_saved_and_removes_no_other_directory() {
+    let (_cluster, ann, mut bob) = start_pair(&[("contents/2024/a", "kept")]);
+    bob.cache_directory = bob.root.clone();
+    ann.save_file("b", "downloaded", 0);
+    bob.run_json(&["sync"], 0);
+    assert!(bob.root.join(".deltastore-cache").is_dir());
+    assert_eq!((bob.read_text("contents/2024/a"), bob.list_unsaved()), ("kept".into(), Vec::new()));
+}

@@ -50,6 +50,7 @@ fn a_file_that_an_editor_replaced_without_reading_it_is_refused() {
         "in place",
         "never read",
         "unrelated",
+        "build",
     ];
     for (index, step) in steps.into_iter().enumerate() {
         let mut path = &*index.to_string();
@@ -74,6 +75,9 @@ fn a_file_that_an_editor_replaced_without_reading_it_is_refused() {
                 bob.run_json(&["revert", path], 0);
             }
             _ => {}
+        }
+        if step != "build" {
+            bob.run_json(&["edit", path], 0);
         }
         match step {
             "in place" => bob.write_file(path, create_scene(9, 1)),
@@ -132,12 +136,14 @@ fn a_small_edit_of_a_live_blender_is_refused_unless_it_reloads_the_scene() {
     run_for_ann("bpy.data.objects['Cube'].location.x += 2; wm.save_mainfile()");
     ann.run_json(&["save", "-m", "move"], 0);
     bob.run_json(&["sync"], 0);
+    bob.run_json(&["edit", "scene.blend"], 0);
     run_for_bob("bpy.data.objects['Cube'].scale.z *= 2; wm.save_mainfile()");
     assert_eq!(
         list_fields(&bob.run_json(&["save", "-m", "scale"], 3)["suspected"], "path"),
         ["scene.blend"]
     );
     bob.run_json(&["revert", "scene.blend"], 0);
+    bob.run_json(&["edit", "scene.blend"], 0);
     run_for_bob(
         "wm.open_mainfile(filepath=path); bpy.data.objects['Cube'].scale.z *= 2; wm.save_mainfile()",
     );
@@ -168,7 +174,9 @@ fn the_version_that_an_editor_names_replaces_all_other_evidence() {
     ] {
         assert!(bob.run_text(&["save", "-m", "edit", &option], status).contains(cause));
     }
-    let report = bob.run_json(&["save", "-m", "edit", &first_option, "--save-stale"], 3);
+    // The refusal outlives the option.
+    assert_eq!(bob.run_json(&["save", "-m", "edit"], 3)["files"], json!([]));
+    let report = bob.run_json(&["save", "-m", "edit", "--save-stale"], 3);
     assert_eq!((&report["stale"], bob.get_heads("a=b").len()), (&json!(["a=b"]), 2));
     bob.run_json(&["resolve", "a=b", "--take", heads[0]["id"].as_str().unwrap()], 0);
     bob.write_file("a=b", &loaded_text);
@@ -236,4 +244,29 @@ fn an_own_edit_can_be_changed_back_after_a_sync() {
     let synced_text = bob.read_text("a");
     bob.save_file("a", synced_text.replace("line 1", "own 1"), 0);
     bob.save_file("a", synced_text.replace("line 900\n", "bob\n"), 0);
+}
+
+#[test]
+fn a_reversal_that_keeps_a_later_saved_edit_is_not_stale() {
+    let first_text = create_long_text();
+    let (_cluster, _, bob) = start_pair(&[("a", &first_text)]);
+    bob.save_file("a", format!("debug\n{first_text}"), 0);
+    bob.run_json(&["sync", "--change", "1"], 0);
+    bob.run_json(&["sync"], 0);
+    bob.save_file("a", format!("debug\n{first_text}work\n"), 0);
+    bob.save_file("a", format!("{first_text}work\n"), 0);
+}
+
+/// Known issue: the replaced version is the parent, so the check has no other candidate.
+#[test]
+#[should_panic(expected = "the stale edit is missed")]
+fn a_buffer_from_before_an_unsaved_undo_is_refused() {
+    let first_text = create_long_text();
+    let (_cluster, ann, bob) = start_pair(&[("a", &first_text)]);
+    ann.save_file("a", format!("bad\n{first_text}"), 0);
+    bob.run_json(&["sync"], 0);
+    bob.run_json(&["undo", "2"], 0);
+    bob.write_file("a", format!("bad\n{first_text}bob\n"));
+    let output = bob.create_command(&["save", "-m", "undo"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "the stale edit is missed");
 }

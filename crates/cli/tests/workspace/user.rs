@@ -76,7 +76,7 @@ impl User {
 
     /// Replaces the bytes of every content in the user's cache, and keeps their lengths.
     pub fn damage_cache(&self) {
-        let generations = fs::read_dir(self.cache_directory.join("contents")).unwrap();
+        let generations = fs::read_dir(self.cache_directory.join(".deltastore-cache")).unwrap();
         for entry in generations.flat_map(|entry| fs::read_dir(entry.unwrap().path())).flatten() {
             let path = entry.unwrap().path();
             fs::write(&path, vec![7; path.metadata().unwrap().len() as usize]).unwrap();

@@ -123,6 +123,27 @@ pub fn convert_lost_undos(state: &mut State) -> Result<()> {
     state.commit_update(update)
 }
 
+/// The version that a saved rename created, and the versions of the old paths that an editor may hold.
+type RenameOrigin = (VersionId, Vec<(String, Base)>);
+/// By the key of the new path.
+const RENAME_ORIGINS: Setting<BTreeMap<String, RenameOrigin>> = Setting::new("\0rename_origins");
+
+/// Adds the versions from before each saved rename of 0.3.1 to the record of its file.
+pub fn convert_rename_origins(state: &mut State) -> Result<()> {
+    let Some(origins) = state.get_setting(RENAME_ORIGINS)? else { return Ok(()) };
+    let mut update = Update::default();
+    for (key, (renamed_id, loaded_bases)) in origins {
+        let file = state.find_file(&key, &key)?;
+        if file.base.into_iter().chain(file.list_loaded_bases()).any(|base| base.id == renamed_id) {
+            let mut record = state.get_replacement(&key, &file)?;
+            record.versions.extend(loaded_bases);
+            update.put_replacement(&key, &record);
+        }
+    }
+    update.remove_setting(RENAME_ORIGINS);
+    state.commit_update(update)
+}
+
 #[cfg(test)]
 mod tests {
     use std::fs;

@@ -1,7 +1,7 @@
 //! The versions of a working file that commands replaced, and that an editor may still hold.
 
 use deltastore_client::{Result, VersionReference};
-use deltastore_model::Content;
+use deltastore_model::{Content, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::state::file::{Base, FileState};
@@ -22,6 +22,8 @@ pub struct Replacement {
     /// The version with `written_content`. Without one, the cache has that content.
     pub written_version: Option<VersionReference>,
     pub saved_edit_count: u8,
+    /// A content that `save` has refused, and the version from which its editor said it derives.
+    pub named_edit: Option<(Content, VersionId)>,
 }
 
 impl Replacement {
@@ -38,7 +40,7 @@ impl Replacement {
     pub fn count_saved_edit(self, content: Content) -> Self {
         let saved_edit_count = self.saved_edit_count + 1;
         match saved_edit_count < SAVED_EDIT_COUNT_MAX && content.size <= SMALL_FILE_BYTES_MAX {
-            true => Self { saved_edit_count, ..self },
+            true => Self { saved_edit_count, named_edit: None, ..self },
             false => Self::default(),
         }
     }
@@ -55,7 +57,11 @@ impl State {
             return self.decode_value(bytes);
         }
         let versions = file.list_loaded_bases().map(|base| (file.path.clone(), base)).collect();
-        Ok(Replacement { versions, ..Replacement::default() })
+        // Releases through 0.3.1 kept the result of an unsaved command under the id of the base.
+        let written = file.earlier_bases.first().filter(|first| !first.may_be_loaded);
+        let written = written.filter(|first| Some(first.base.id) == file.get_base_id());
+        let written_content = written.and_then(|first| Some(first.base.value?.content));
+        Ok(Replacement { versions, written_content, ..Replacement::default() })
     }
 }
 

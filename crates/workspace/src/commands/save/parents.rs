@@ -7,7 +7,7 @@ use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
 use crate::commands::resolve::merge::{UnsavedMerge, find_unsaved_merge};
-use crate::commands::save::stale::{StaleEdit, find_stale_edits};
+use crate::commands::save::stale::{StaleEdit, find_stale_edits, record_named_edits};
 use crate::commands::save::{SaveOptions, StalePolicy};
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::paths::list_directories;
@@ -96,7 +96,9 @@ pub async fn choose_parents(
     for edit in &stale {
         refuse_stale_edit(depot, unsaved, edit, options.on_stale, report).await?;
     }
-    if !report.is_refused() {
+    if report.is_refused() {
+        record_named_edits(workspace, unsaved, &stale, &options.loaded_versions)?;
+    } else {
         for edit in stale {
             report.stale.push(unsaved[edit.index].file.path.clone());
             changed.extend(adopt_loaded_version(workspace, unsaved, edit)?);

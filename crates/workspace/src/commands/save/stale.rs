@@ -1,7 +1,8 @@
 //! Finding the edits that an editor wrote from a version that a command has replaced since.
 //!
-//! The evidence is, in this order: the version that the editor names; that the file was replaced although
-//! no program had read it; and bytes that reverse the change. It only ever refuses a save.
+//! The evidence is, in this order: the version that the editor names; that a file marked with `edit` was
+//! replaced although no program had read it; and bytes that reverse the change. It only ever refuses a
+//! save.
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
@@ -67,8 +68,10 @@ pub async fn find_stale_edits(
         if record.versions.is_empty() && origin.local.is_none() {
             record = workspace.state.get_replacement(&origin.key, &origin.file)?;
         }
-        let loaded = match (loaded_versions.get(key), marked.get(key)) {
-            (Some(id), _) => find_named_version(depot, [working, origin], &record, *id).await?,
+        let refused_id = record.named_edit.filter(|(content, _)| *content == local.value.content);
+        let named_id = loaded_versions.get(key).copied().or(refused_id.map(|(_, id)| id));
+        let loaded = match (named_id, marked.get(key)) {
+            (Some(id), _) => find_named_version(depot, [working, origin], &record, id).await?,
             // A merge of heads was compared before it was written, and has a check of its own.
             (None, Some(merge)) if !merge.heads.is_empty() => None,
             (None, _) => {
@@ -81,6 +84,29 @@ pub async fn find_stale_edits(
     let checks = stream::iter(unsaved.iter().enumerate()).map(check_file);
     let edits: Vec<_> = checks.buffered(CONCURRENT_FILE_COUNT).try_collect().await?;
     Ok(edits.into_iter().flatten().collect())
+}
+
+/// Stores which version the editor has named for each of `edits`, so that a save of the same content
+/// knows it without `loaded_versions`.
+pub fn record_named_edits(
+    workspace: &mut Workspace,
+    unsaved: &[WorkingFile],
+    edits: &[StaleEdit],
+    loaded_versions: &LoadedVersions,
+) -> Result<()> {
+    let mut update = Update::default();
+    for StaleEdit { index, loaded: (path, base), .. } in edits {
+        let WorkingFile { key, file, local, .. } = &unsaved[*index];
+        if let Some(local) = local.as_ref().filter(|_| loaded_versions.contains_key(key)) {
+            let mut record = workspace.state.get_replacement(key, file)?;
+            if record.versions.is_empty() {
+                record.add_version(path, *base);
+            }
+            record.named_edit = Some((local.value.content, base.id));
+            update.put_replacement(key, &record);
+        }
+    }
+    workspace.state.commit_update(update)
 }
 
 /// Returns the version `id`, unless it has the content that `working` derives from.
@@ -205,12 +231,16 @@ async fn find_loaded_version(
     {
         return Ok(None);
     }
-    // An exporter or a script that reads nothing writes in place, and an editor renames a new file.
-    let is_unread = workspace.files.get_read_watch().is_some_and(|watch| {
-        let inode =
-            watch.find_unread_inode(&working.key).or_else(|| watch.find_unread_inode(&origin.key));
-        inode.is_some_and(|inode| inode != local.stat.inode)
-    });
+    // An exporter that reads nothing writes in place, and an editor renames a new file. So does a
+    // build, but only a user marks a file with `edit`.
+    let watch = workspace.files.get_read_watch();
+    let is_unread =
+        watch.filter(|_| working.file.is_open || origin.file.is_open).is_some_and(|watch| {
+            let inode = watch
+                .find_unread_inode(&working.key)
+                .or_else(|| watch.find_unread_inode(&origin.key));
+            inode.is_some_and(|inode| inode != local.stat.inode)
+        });
     let directory = fs::create_dir_all(directory)
         .and_then(|()| tempfile::tempdir_in(directory))
         .map_err(|error| Error::from_io(directory, error))?;
@@ -240,6 +270,8 @@ async fn find_loaded_version(
     if current.is_empty() && newer.is_empty() {
         newer.push(ChunkedFile::new(Arc::new(Vec::new()), parameters).map_err(convert_error)?);
     }
+    // The parent and the written version, if only the user's saved edits lie between them.
+    let has_saved_edits = record.saved_edit_count > 0 && newer.is_empty() && current.len() == 2;
     for version in current {
         newer.extend(reader.read_version(version).await?);
     }
@@ -247,9 +279,16 @@ async fn find_loaded_version(
     if newer.is_empty() && !older.is_empty() {
         newer.push(older.remove(0).0);
     }
-    run_blocking(move || choose_older_version(&edited, older, &newer, is_unread))
-        .await
-        .map_err(convert_error)
+    let choose_version = move || {
+        if let ([parent, written], true) = (&newer[..], has_saved_edits)
+            && compare_files(&edited, written, parent)?.keeps_all
+        {
+            // No buffer from before the command has the edits that were saved after it.
+            return Ok(None);
+        }
+        choose_older_version(&edited, older, &newer, is_unread)
+    };
+    run_blocking(choose_version).await.map_err(convert_error)
 }
 
 /// Adds to `update` the records of the files whose `entries` are stored.
