@@ -14,12 +14,15 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Cached heads](decisions/cached-heads.md)
 - [The catalog's records and keys](decisions/catalog-layout.md)
 - [Converting only the streams that changed](decisions/changed-streams.md)
+- [CI as a graph of jobs](decisions/ci.md)
 - [Client failover: probe the node, not the request](decisions/client-failover.md)
 - [Slow links, interruptions, proxies and load balancers](decisions/client-networks.md)
 - [Large files through the CLI](decisions/client-transfers.md)
 - [Closing a time without growing the log](decisions/closed-times.md)
 - [Unpacking compressed formats before delta encoding](decisions/compressed-formats.md)
+- [A compute pool that orders steps by deadline](decisions/compute-pool.md)
 - [Finding missing content without comparing content sets](decisions/content-anti-entropy.md)
+- [One content cache for each user](decisions/content-cache.md)
 - [Several content disks in one node](decisions/content-disks.md)
 - [The content store's inserts, reads and fault tests](decisions/content-store.md)
 - [Delta matching](decisions/delta-matching.md)
@@ -30,6 +33,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Erased sites, forgotten epochs and diverged logs](decisions/erased-sites.md)
 - [Admission: one kind of budget, shared between users](decisions/fair-admission.md)
 - [Folded against sequential reads](decisions/folded-reads.md)
+- [Clients tell two halves of a cluster apart](decisions/fork-ids.md)
 - [Saving every valid file, in bounded memory](decisions/fragmented-deltas.md)
 - [Filters for arrays of pixels, samples and vertices](decisions/frame-filters.md)
 - [Reads beside full replicas, and files with many heads](decisions/full-replicas.md)
@@ -37,21 +41,27 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The HTTP server](decisions/http-server.md)
 - [A content disk that hangs](decisions/hung-disks.md)
 - [A save while its holder hangs](decisions/hung-holder.md)
+- [Which purges an import obeys](decisions/import-purges.md)
 - [Marking incomplete changes](decisions/incomplete-changes.md)
 - [Refusing a save over a lock](decisions/locked-saves.md)
+- [A lost version never succeeds a head that its workspace has not had](decisions/lost-versions-without-clocks.md)
 - [What the manual contains](decisions/manual.md)
 - [Membership: intermediate epochs instead of a committed epoch](decisions/membership.md)
+- [One merge of trees](decisions/merge-trees.md)
 - [Splitting `Node` into components](decisions/node-components.md)
 - [One round for a save, and pushing a delta while it is made](decisions/one-round-saves.md)
 - [One stream for a save](decisions/one-stream.md)
 - [Overload: shed on the backlog, not on the requests in progress](decisions/overload.md)
 - [The number that a sync reports](decisions/poll-number.md)
+- [What an unattended purge selects](decisions/purge-selection.md)
 - [Purge](decisions/purge.md)
 - [Read routes: serving popular files from other nodes' caches](decisions/read-routes.md)
 - [Rebalancing: measured overrides on top of hashing](decisions/rebalancing.md)
 - [Recompression beside saves](decisions/recompression.md)
+- [One revision of the record format](decisions/record-format-3.md)
 - [Save As, copies and moves](decisions/save-as.md)
 - [The save path: who coordinates, and what a round trip buys](decisions/save-protocol.md)
+- [One scheduler: contexts and deadlines](decisions/scheduler.md)
 - [A second local copy of recent content](decisions/second-local-copy.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Rebuilding an erased site](decisions/site-rebuild.md)
@@ -111,7 +121,9 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Pages disclosed hidden files](bugs/access/cursors-disclose-hidden-files.md)
 - [A lost or rejoined site accepted revoked tokens and served purged content](bugs/access/lost-site-ignores-revocation.md)
 - [After new keys, a node refused its own data directory](bugs/access/new-keys-refuse-own-directory.md)
+- [A path that matches nothing was accepted](bugs/access/path-that-matches-nothing.md)
 - [A poll confirmed the id of a hidden change](bugs/access/poll-finds-hidden-change.md)
+- [A token for one subdirectory took no lock and had no ignore rules](bugs/access/restricted-token-skips-lock.md)
 - [A save that is repeated after a replacement of the keys becomes a second version](bugs/access/retry-after-new-secret.md)
 - [A revoked token marks a site lost](bugs/access/revoked-token-marks-site-lost.md)
 - [`token list` shows the tokens of a replaced secret as valid](bugs/access/token-list-after-new-secret.md)
@@ -136,6 +148,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A backup lacked closed times and undecided locks](bugs/backup/backup-votes.md)
 - [A backup without two sites was reported as complete](bugs/backup/backup-without-two-sites.md)
 - [A scrub forgot damage beyond 100,000 contents](bugs/backup/damage-beyond-limit.md)
+- [After a damaged restore, a number named another tree](bugs/backup/damaged-restore-shifts-numbers.md)
 - [`changes --follow` skipped the changes after a restore](bugs/backup/follower-skips-changes-after-restore.md)
 - [A restore reported success after another had replaced it](bugs/backup/replaced-restore-reports-success.md)
 - [`backup restore` failed with "is not in this restore"](bugs/backup/restore-acknowledges-unsynced-mark.md)
@@ -146,18 +159,24 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A restore returns content that was purged after the backup](bugs/backup/restore-returns-purged-content.md)
 - [A restore keeps the token of a fast clock, or revokes its own](bugs/backup/restore-revokes-by-clock.md)
 - [A site that missed a restore stopped the restored cluster](bugs/backup/returning-site-stops-restored-cluster.md)
+- [A backup failed on a volume without directory `fsync`](bugs/backup/volume-without-directory-sync.md)
 
 ### clients
 
+- [The content cache deleted a user's directory, and could be saved](bugs/clients/cache-owns-common-directory-name.md)
 - [A command waited forever on one dead connection](bugs/clients/dead-connection.md)
 - [Clients forced a retry over a lock](bugs/clients/forced-retry.md)
 - [`get` failed while its site was receiving the version](bugs/clients/get-behind-slow-transfer.md)
 - [`get -o /dev/stdout` replaced a log](bugs/clients/get-to-descriptor.md)
+- [Messages of `log`, `diff` and `branch create` misled](bugs/clients/misleading-history-output.md)
+- [`NO_PROXY=*.store.test` bypassed nothing](bugs/clients/no-proxy-wildcard.md)
 - [The command line misread proxy variables](bugs/clients/proxy-variables.md)
 - [`put` used idempotency keys wrongly](bugs/clients/put-keys.md)
 - [A put repeated after an upgrade made a second head](bugs/clients/put-repeated-after-upgrade.md)
+- [`put` sends one request for each other head](bugs/clients/put-requests-each-other-head.md)
 - [Python gave empty trees for some prefixes](bugs/clients/python-prefixes.md)
 - [Python failed saves that progressed](bugs/clients/python-timeouts.md)
+- [Small files made no progress on a link that resets](bugs/clients/small-files-on-resetting-link.md)
 
 ### depot-log
 
@@ -217,7 +236,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [An import into a depot without a change alters the tree of an earlier time](bugs/git-import/import-into-empty-depot-alters-time.md)
 - [An import accepted a rewritten history](bugs/git-import/import-keeps-rewritten-commit.md)
 - [A continued import kept the unconverted files of 0.1.0](bugs/git-import/import-keeps-unconverted-files.md)
-- [`*.* lockable` made whole directories lockable](bugs/git-import/import-lockable-directory.md)
+- [A `lockable` pattern made whole directories lockable](bugs/git-import/import-lockable-directory.md)
 - [An import missed a force push over a commit of 0.3.0](bugs/git-import/import-misses-dropped-commit-of-release.md)
 - [An import moved an empty branch point](bugs/git-import/import-moves-empty-branch-point.md)
 - [An import of a merged revision overlapped one of the merge](bugs/git-import/import-of-older-revision-overlaps.md)
@@ -228,12 +247,14 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A repeated import stored commits twice, or confirmed a single copy](bugs/git-import/import-reads-no-single-state.md)
 - [A submodule could not be imported to the directory that it replaced](bugs/git-import/import-refuses-former-directory.md)
 - [An import stored a content again that was purged in a branch](bugs/git-import/import-restores-content-purged-in-branch.md)
+- [One read made an import replace every commit time](bugs/git-import/import-silently-replaces-times.md)
 - [`import git --branch` took a tag of the same name](bugs/git-import/import-tag-for-branch.md)
 - [One tag name that is not UTF-8 failed a whole import](bugs/git-import/import-tag-name-encoding.md)
 - [An import truncated text without a report](bugs/git-import/import-truncates-silently.md)
 - [An import accepted a damaged git object](bugs/git-import/import-unverified-object.md)
 - [Overlapping imports stored a new branch twice](bugs/git-import/overlapping-imports-duplicate-branch.md)
 - [A purge stopped an import for good](bugs/git-import/purge-stops-import.md)
+- [A text that quotes an LFS pointer was reported as one](bugs/git-import/quoted-lfs-pointer.md)
 
 ### membership
 
@@ -264,6 +285,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A damaged tombstone stayed only in the index](bugs/purge/damaged-tombstone.md)
 - [A pending erasure blocked the handoff that would free its space](bugs/purge/erasure-blocks-handoff.md)
 - [A site confirmed a purge that it had not stored](bugs/purge/overlapping-purge-confirmed.md)
+- [After a purge, `save` refused equal bytes at a new path](bugs/purge/purge-blocks-next-save.md)
 - [Any purge could fail an unrelated large upload](bugs/purge/purge-fails-upload.md)
 - [A node kept a purged file that it had published for another node's save](bugs/purge/purge-keeps-relayed-upload.md)
 - [A purged content went on to a slower site](bugs/purge/purge-keeps-transfer.md)
@@ -303,6 +325,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A peer with a much longer round trip stayed down](bugs/requests/slow-peer-stays-down.md)
 - [Cached chunks of a replaced encoding failed reads forever](bugs/requests/stale-cached-chunks.md)
 - [A stalled download delayed the rebuilds of other files](bugs/requests/stalled-download.md)
+- [A suffix range of an empty file got 416](bugs/requests/suffix-range-of-empty-file.md)
 - [Two traffic tests failed when the machine stalled](bugs/requests/traffic-tests-fail-during-stalls.md)
 - [Any number of arriving snapshots were rebuilt at once](bugs/requests/unbounded-incoming-rebuilds.md)
 - [Verifications ran outside the job queues](bugs/requests/unbounded-verifications.md)
@@ -325,6 +348,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A download did not record the damage that it met](bugs/storage/download-records-no-damage.md)
 - [A whole download waited for the check of a file of 0.3.0](bugs/storage/download-waits-for-trailer.md)
 - [A save of a duplicate needed a holder of the original](bugs/storage/duplicate-needs-original.md)
+- [A volume without a free inode was not reported as full](bugs/storage/exhausted-inodes.md)
 - [A file that held another valid encoding was served and never repaired](bugs/storage/file-with-another-encoding.md)
 - [A full node fetched what it lacked again and again](bugs/storage/full-node-refetches.md)
 - [A full node could not be relieved](bugs/storage/full-node-stays-full.md)
@@ -356,6 +380,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 ### web-page
 
+- [The web page of a reconnected site looked current](bugs/web-page/reconnected-site-looks-current.md)
+- [The web page showed a rename conflict only at its old path](bugs/web-page/rename-conflict-only-at-old-path.md)
 - [The web page called some renames copies](bugs/web-page/web-page-calls-renames-copies.md)
 - [A five-digit year replaced the list of changes](bugs/web-page/web-page-five-digit-year.md)
 - [The web page folded paths differently from the nodes](bugs/web-page/web-page-folds-paths-differently.md)
@@ -385,6 +411,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`edit` left a file read-only](bugs/workspace/edit-leaves-file-read-only.md)
 - [An edit of a copied file needed quorums of the system depot](bugs/workspace/edit-of-copy-needs-system-depot.md)
 - [An edit that was resolved over a deletion lost its ancestors](bugs/workspace/edit-over-deletion-loses-parent.md)
+- [An edit that kept all metadata was missed](bugs/workspace/edit-that-keeps-metadata.md)
 - [`sync --exact` and `bisect` deleted ignored files](bugs/workspace/exact-sync-deletes-ignored-files.md)
 - [An output that differed only in case stopped the build loop](bugs/workspace/exact-sync-keeps-case-duplicate.md)
 - [`sync --exact` exited with 0 and kept all edits](bugs/workspace/exact-sync-keeps-edits.md)
@@ -392,10 +419,12 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`sync --exact` discarded edits outside its tag](bugs/workspace/exact-sync-outside-its-tag.md)
 - [A failed `mv` removed an empty directory](bugs/workspace/failed-mv-removes-empty-directory.md)
 - [A failed probe dropped executable bits](bugs/workspace/failed-probe-drops-executable-bits.md)
+- [A failed `resolve --into` left one edit at two paths](bugs/workspace/failed-resolve-into-duplicates-edit.md)
 - [A failed `unlink` became a saved deletion](bugs/workspace/failed-unlink-becomes-deletion.md)
 - [False conflict markers after a replacement](bugs/workspace/false-markers-after-replacement.md)
 - [Losses that a wider workspace model found](bugs/workspace/finds-of-wider-workspace-model.md)
 - [A cluster's first edit of a copy needed the system depot at two sites](bugs/workspace/first-edit-of-copy.md)
+- [`save --force` could be numbered before what it had synced](bugs/workspace/forced-save-precedes-synced-change.md)
 - [`sync --exact --force` failed on an ignored directory](bugs/workspace/forced-sync-fails-on-ignored-directory.md)
 - [A hard-linked copy shared the state of its workspace](bugs/workspace/hard-linked-state.md)
 - [A hint put a new file over a renamed one](bugs/workspace/hint-moves-new-file.md)
@@ -403,6 +432,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [One edited line counted as a whole merge](bugs/workspace/inferred-hand-merge.md)
 - [`init` took the locks of a moved workspace](bugs/workspace/init-takes-moved-locks.md)
 - [An invalid connection setting skipped a lock](bugs/workspace/invalid-setting-skips-lock.md)
+- [Keeping a deleted file dropped the edits before its deletion](bugs/workspace/kept-file-drops-edits-before-deletion.md)
 - [A killed `edit` kept its lock](bugs/workspace/killed-edit-keeps-lock.md)
 - [A killed `resolve` could not be repeated](bugs/workspace/killed-resolve-not-repeatable.md)
 - [The repetition of a killed save did not name some conflicts](bugs/workspace/killed-save-omits-conflicts.md)
@@ -413,6 +443,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`lock` and `edit` exited with 0 without the lock](bugs/workspace/lock-missed-files.md)
 - [The workspace's record of a lock differed from the cluster's](bugs/workspace/lock-record-differed.md)
 - [Repeated criss-cross merges gave a whole-file conflict](bugs/workspace/long-criss-cross-merge.md)
+- [After five lost saves, a file conflicted with its own base](bugs/workspace/lost-saves-conflict-with-own-base.md)
 - [A client in a container missed a mapped edit on overlayfs](bugs/workspace/mapped-edit-on-overlayfs.md)
 - [Two resolutions of one overlap made the whole file overlap](bugs/workspace/markers-after-equal-resolutions.md)
 - [The check of a merge result had gaps](bugs/workspace/merge-check-gaps.md)
@@ -422,6 +453,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The next merge undid a reversal by hand](bugs/workspace/merge-undoes-reversal.md)
 - [Merges in a workspace after a restore](bugs/workspace/merges-after-restore.md)
 - [`revert PATH` and `save PATH` split an asset from its `.meta` file](bugs/workspace/meta-file-left-behind.md)
+- [A mistyped `--include` emptied the workspace](bugs/workspace/mistyped-include.md)
 - [A change of mode saved a binary file's old content](bugs/workspace/mode-change-saved-old-content.md)
 - [A moved merge lost its ancestors](bugs/workspace/moved-merge-loses-ancestors.md)
 - [A new file took the history of a vacated path](bugs/workspace/new-file-inherits-vacated-path.md)
@@ -467,20 +499,26 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [After a restore, `save` omitted the lost work](bugs/workspace/save-omits-lost-work.md)
 - [`save` stored a partial download](bugs/workspace/save-stores-partial-download.md)
 - [Save took a new file for an old version](bugs/workspace/save-takes-new-file-for-old-version.md)
+- [On tmpfs, the command after a save hashed the saved files again](bugs/workspace/saved-file-hashed-again-on-tmpfs.md)
 - [A reverted restore ended the check for stale edits](bugs/workspace/stale-check-after-revert.md)
 - [A saved rename ended the check for stale edits](bugs/workspace/stale-check-after-saved-rename.md)
 - [The stale check failed on Windows when it downloaded a version twice](bugs/workspace/stale-check-downloads-over-open-file.md)
 - [The check for stale edits ended although no editor had written](bugs/workspace/stale-check-ends-without-edit.md)
+- [The check for stale edits guessed a parent, and ended too early](bugs/workspace/stale-check-guessed-parent.md)
 - [The check for stale edits did not run](bugs/workspace/stale-check-not-run.md)
 - [The check for stale edits missed a repeated line](bugs/workspace/stale-check-repeated-lines.md)
-- [A stale edit passes after the user's own deletion is reversed (open)](bugs/workspace/stale-edit-after-reversed-deletion.md)
+- [A stale edit passed after the user's own deletion was reversed](bugs/workspace/stale-edit-after-reversed-deletion.md)
 - [A stale edit passed after one save of `undo` and `mv`](bugs/workspace/stale-edit-after-saved-undo-and-move.md)
 - [A stale edit passed after a saved rename and a second, unsaved one](bugs/workspace/stale-edit-after-second-rename.md)
 - [The check for stale edits misses some](bugs/workspace/stale-edit-missed.md)
+- [`sync` deleted the last copy of a content](bugs/workspace/sync-deletes-last-copy.md)
 - [`sync` deleted a new file that equalled an old version](bugs/workspace/sync-deletes-new-equal-file.md)
+- [`sync` on FUSE refused an unedited file](bugs/workspace/sync-on-fuse-false-change.md)
+- [`sync` overwrote a lost undo of a name's case](bugs/workspace/sync-overwrites-lost-undo-of-case.md)
 - [`sync` split a move by another program](bugs/workspace/sync-splits-external-move.md)
 - [After a restore, `sync` undid lost changes of case and lost deletions](bugs/workspace/sync-undoes-lost-changes.md)
 - [A build missed a renamed file](bugs/workspace/synced-rename-keeps-old-time.md)
+- [Templates omitted real files, and saved temporary ones](bugs/workspace/template-patterns.md)
 - [`undo` missed a file whose old path got a new file in the same save](bugs/workspace/undo-misses-rename-stored-as-copy.md)
 - [`undo` of a copy deleted the original](bugs/workspace/undo-of-copy-deletes-original.md)
 - [`undo` skipped a version that was an unmerged head](bugs/workspace/undo-skips-unmerged-head.md)
@@ -489,5 +527,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`sync` moved an unsaved merge onto an undo](bugs/workspace/unsaved-merge-rebased.md)
 - [`save` cannot see every writer](bugs/workspace/unseen-writers.md)
 - [Pattern files did not apply until they were synced](bugs/workspace/unsynced-patterns-ignored.md)
+- [The upgrade dropped a pending lost undo](bugs/workspace/upgrade-drops-lost-undo.md)
 - [Seeds of the workspace model that failed](bugs/workspace/workspace-model-open-seeds.md)
 - [A tag of a fresh clone omitted a file with a conflict](bugs/workspace/workspace-tag-omits-conflict.md)
+- [A write to a file that a command had replaced was lost](bugs/workspace/write-to-replaced-file.md)

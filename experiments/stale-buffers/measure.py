@@ -281,6 +281,9 @@ def measure_case(editor_type: type[Editor], binary: str) -> Counter[str]:
             editors[0].save_edit(first, 0)
             run_cli(binary, ann, "save", "-m", "ann", "--trust-parents")
             run_cli(binary, bob, "sync")
+            # An artist marks the file, as a lockable one requires. A script does not.
+            if not issubclass(editor_type, Script):
+                run_cli(binary, bob, "edit", path.name)
             if mode == "ordinary":
                 editors[1].load_file()
             elif mode == "stale+grep":

@@ -127,6 +127,37 @@ The acknowledgement was not built: it misses nothing and refuses everything by d
 - **A read proves nothing.** Vim and Emacs read the new file without loading it, and so does `grep`. So a read never acquits, and a deliberate reversal still needs `--trust-parents`. Both editors ask before they overwrite.
 - **No evidence** exists on tmpfs, whose access times mark mappings. The code also runs on Windows and macOS, unmeasured; there the client's own reads and a scanner's can hide a stale edit.
 
+### Builds look like editors
+
+The counts above had no build loop. A model tester then found that two machines which alternate `sync`, `gcc -o` and `save` were refused from the third round on, as were `install` and `tar x`.
+Each unlinks and creates a similar file without reading the synced one, and `save`'s hashing counts as the earlier read.
+
+| option | decision |
+|---|---|
+| Hide the client's own reads | Rejected by reasoning: running the tool reads it too, and it loses the editor that has saved the file. |
+| Require bytes that only the old version has | Rejected by reasoning: addresses in a rebuilt binary match by chance, as in a `.blend`. |
+| Delete the access evidence | Gives the last column below. |
+| **Count it only for a file that is marked with `edit`** | Chosen. A lockable file is read-only until then, and a build marks nothing. |
+
+One more run, in which every editor but the scripts runs `edit` after the sync:
+
+| | 0.3.1 | now | now, without the access evidence |
+|---|--:|--:|--:|
+| misses: Blender, of 18 | 7 | **0** | 7 |
+| misses: Godot, of 4 | 1 | **0** | 1 |
+| misses: Vim and Emacs, of 8 | 2 | **2** | 2 |
+| refusals of ordinary edits, exports and scripts, of 47 | 0 | **0** | 0 |
+
+The last column applies to a file without the mark, and about the same to one that another program has read. A build that marks its output and then recreates it can still be refused.
+
+The same tester found more:
+
+- The remedy of a `--loaded` refusal, `--save-stale` alone, dropped the colleague's edit. The refusal now stores the named version with the refused content.
+- The upgrade dropped the check of a file with a saved rename, and refused an unsaved `undo`. Both records of 0.3.1 are now read.
+- A user who saved an edit and then removed an earlier line was refused. A file with all of the edits that were saved after the command is no buffer from before it.
+- A repeated pair of lines was anchored only in the texts that repeat it, so its hash differed between the three. A unit test showed that miss.
+- **Still open, as in 0.3.1:** a buffer from before an unsaved `undo`, `cherry-pick` or `restore` is missed, also with `--loaded`, since the replaced version is the parent. Untried: make the parent a candidate while that result is unsaved.
+
 ### The smaller test that failed
 
 I expected access times to replace the shingles, and wrote a test of chunk sets of half the size (`experiments/stale-buffers/chunk_test.rs`, a replacement for `descent.rs`). It is the only evidence once anything has read the new file, and there it loses edits:
