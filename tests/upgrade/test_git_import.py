@@ -284,3 +284,17 @@ def test_import_omits_a_saved_content_that_was_purged_in_a_main_line_of_a_releas
     if "game/secret" in paths:
         pytest.fail("the import stored the purged content")
     assert (result.returncode, paths) == (1, {"game/first"}), result
+
+
+@pytest.mark.skipif(RELEASE_VERSION != "0.3.1", reason="one release shows this")
+@create_known_issue("the release did not record which empty depot it had answered")
+def test_import_keeps_the_empty_tree_that_a_release_has_answered(release, current, tmp_path):
+    repository, listing = tmp_path / "repository", ("ls", "game/", "--at", "2020-01-01T00:00:00Z")
+    commit_file(repository, "first")
+    run_git(repository, "commit", "--amend", "--no-edit", "--date=2015-01-01T00:00:00Z")
+    assert release.run_command(*listing)["files"] == []
+    release.kill_nodes()
+    current.start_nodes()
+    assert current.run_process("import", "git", repository, "game").returncode in (0, 3)
+    if current.run_command(*listing)["files"]:
+        pytest.fail("the import has altered the tree of an answered time")
