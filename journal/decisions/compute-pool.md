@@ -60,3 +60,5 @@ Earlier series under a higher load had the zip up to 30% slower on 6 cores, and 
 - A step that reads a cold or hung disk holds its worker, for up to 3 s.
 - A job that waits for a cache entry, which a job with a later deadline is computing, does not lend it its deadline.
 - Token conversions of a small job that need `map_on_workers` wait for one running step.
+
+Under [the standard load](../measurements/standard-load.md), three alternating runs showed no gain beyond their range.

@@ -56,3 +56,5 @@ connection to each peer for a few digests. So a request still says whether it `i
 The order is shown by deterministic tests in `scheduler`, `executor/job_queue.rs`, `tcp/frame.rs` and `in_process/contexts.rs`. What the context, the job queues,
 the frames and the header each gain in the p99 has **not been measured**. To time them, compare `f6a22be1`, `ddfba65d` and `f81bb7c0`, and `d817f8dc` with `ed65b3b4`.
 The constants (an eighth, 1 s, the reserved rates) are reasoned, not tuned.
+
+Under [the standard load](../measurements/standard-load.md), three alternating runs showed no gain beyond their range.

@@ -1,0 +1,67 @@
+# The standard load: 0.3.1, the bug fixes and the scheduler
+
+`standard-load RECORDING --duration-s 90 --idle-timeout-s 0 --seed ROUND`, on an otherwise idle virtual machine of 32 AMD EPYC cores, data on tmpfs. The recording has 13 generated assets of a new seed,
+12 versions each, and 112 real histories. One generator (`033c8c40`) drove three release builds in turn: `21674545` (0.3.1); `033c8c40`, with the bug fixes and job queues by deadline; and that with the compute pool,
+in its state shortly before `a200c399`. Without the idle waits, the CPU time includes any background work of the preload, and lacks that after the load.
+
+Each ratio is the p99 of wait / limit of whole commands. No command failed, no change was dropped, and no answer was wrong.
+
+| round | build | edit | first version | sync | bisection | clone | poll | MB/s | CPU ms/MB | stored kB/MB | backlog: first; last third |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| 1 | 0.3.1 | 8.6 | 4.0 | 3.1 | 3.8 | 5.3 | 3.4 | 460 | 38.0 | 69.7 | 33; 25 |
+| | fixes | 3.1 | 2.3 | 2.0 | 3.1 | 1.9 | 2.3 | 462 | 30.4 | 60.8 | 30; 27 |
+| | pool | 3.2 | 2.6 | 1.9 | 2.2 | 2.1 | 2.1 | 485 | 30.6 | 65.7 | 30; 28 |
+| 2 | 0.3.1 | 2.5 | 2.2 | 1.8 | 2.6 | 0.9 | 1.6 | 400 | 26.3 | 66.6 | 23; 31 |
+| | fixes | 3.3 | 3.1 | 1.7 | 3.1 | 1.5 | 2.0 | 411 | 27.6 | 66.7 | 22; 33 |
+| | pool | 2.4 | 2.4 | 1.7 | 2.8 | 1.0 | 2.1 | 404 | 25.6 | 64.0 | 25; 31 |
+| 3 | 0.3.1 | 3.6 | 2.0 | 2.2 | 1.7 | 1.0 | 1.9 | 430 | 24.8 | 65.2 | 27; 25 |
+| | fixes | 3.8 | 3.0 | 2.4 | 2.3 | 1.1 | 2.3 | 441 | 23.7 | 61.6 | 28; 30 |
+| | pool | 3.8 | 2.4 | 2.9 | 1.8 | 1.0 | 1.9 | 441 | 24.2 | 68.2 | 27; 27 |
+| | fixes, with idle waits of 50 s | 3.6 | 1.9 | 2.4 | 2.0 | 1.2 | 2.2 | 449 | 23.5 | 62.5 | 28; 30 |
+
+The three rounds merged have 1,140 saves for each build. The size is that of the whole change, and a cell is the p50 in ms and the p99 of wait / limit.
+
+| size | edits | 0.3.1 | fixes | pool | sync: 0.3.1 | fixes | pool |
+|---|--:|---|---|---|---|---|---|
+| < 1 KB | 26 | 114; 2.6 | 109; 1.1 | 105; 1.4 | 17; 4.3 | 16; 1.3 | 15; 1.3 |
+| < 10 KB | 96 | 116; 2.7 | 109; 2.5 | 111; 1.5 | 20; 2.1 | 24; 3.0 | 19; 1.5 |
+| < 100 KB | 152 | 117; 2.8 | 106; 1.6 | 108; 1.6 | 20; 2.7 | 21; 1.8 | 21; 1.8 |
+| < 1 MB | 260 | 131; 3.0 | 121; 2.2 | 122; 3.0 | 24; 2.8 | 25; 2.6 | 24; 2.3 |
+| < 10 MB | 39 | 180; 4.6 | 187; 4.7 | 165; 7.4 | 39; 4.0 | 34; 2.3 | 34; 2.9 |
+| < 100 MB | 344 | 289; 8.6 | 255; 4.2 | 253; 5.3 | 78; 2.8 | 74; 2.0 | 73; 2.0 |
+| < 1 GB | 62 | 440; 2.4 | 406; 1.5 | 385; 1.9 | 161; 2.7 | 142; 1.1 | 125; 1.2 |
+| all | 979 | 160; 5.6 | 146; 3.4 | 147; 3.6 | 40; 2.8 | 38; 2.2 | 37; 1.9 |
+
+**No gain is shown, for the queues or for the pool.** The ranges overlap. The worse merged figures of 0.3.1 come mostly from the machine's first run, which also took a quarter more CPU time for each MB; a warm-up run would have told why.
+The backlog does not grow consistently. It counts replication and numbering only; in the last run, background work had not ended 50 s after the load.
+
+## Background work
+
+Development builds of `033c8c40` on a busy machine, so only rough. `--multiple 0.25 --duration-s 90` with idle waits, alternately with and without `recompresses`:
+
+| seed | CPU ms/MB: with; without | of that after the load, with | stored kB/MB: with; without |
+|---|---|--:|---|
+| 1 | 17.3; 15.6 | 0.8 | 67.7; 65.8 |
+| 2 | 22.7; 16.0 | 6.7 | 56.6; 56.8 |
+| 3 | 18.2; 14.4 | 6.0 | 67.7; 67.6 |
+
+Recompression costs 1.6 to 6.6 ms/MB, or 10 to 30% of the total, and not half. No gain in `content_bytes` shows. That is not yet a reason to delete it: the runs differ in their saves, seed 1 may have taken a pause of the worker
+for its end, and it was not checked that `content_bytes` falls before a compaction.
+
+Scrubbing gains no bytes. On one node with 364 MB stored for 5.9 GB of versions, the first cycle rebuilt everything in 24 CPU-s, or 4.0 ms for each MB of versions. Seven later cycles took 4.6 s together, or 0.11 ms/MB each.
+A new node's first cycle starts during the preload, which the idle wait keeps out of the figures.
+
+## 10,000 small files on ext4
+
+Files of 2,000 random bytes, with 200 appended to each for the sync; two nodes, no WAN, the idle machine. The ranges overlap, so a slowdown by a quarter is not confirmed.
+
+| s | 0.3.1 | `033c8c40` |
+|---|---|---|
+| `clone` | 0.78, 0.89, 0.83 | 0.96, 0.81, 0.84 |
+| `sync` | 1.29, 1.52, 1.42 | 1.70, 1.46, 1.45 |
+
+## The benchmark
+
+It now gives a node 1 Gbit/s instead of 2, saves a quarter of the changes at another site and a third through workspaces, waits for busy files, and keeps access times, so earlier figures are not comparable.
+Two thirds of the changes are still replayed, since the clients have eight cores, and a replayed change has at most the site's idle files, of 60. Replies of 0.3.1 lack `file_id`; a default in the product would give all files one id, hence the feature `optional-file-ids`.
+Not measured: faults, twice the load, the default duration, and the job queues by themselves.
