@@ -107,6 +107,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Checks that had been loosened after a failure](measurements/restored-checks.md)
 - [Independent review](measurements/review.md)
 - [Server CPU, overload and memory](measurements/server-cpu.md)
+- [The standard load: 0.3.1, the bug fixes and the scheduler](measurements/standard-load.md)
 - [A studio's day](measurements/studio-day.md)
 - [Audit of the changed tests](measurements/test-audit.md)
 - [What the workspace model can see](measurements/workspace-model-mutations.md)
