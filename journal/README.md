@@ -96,6 +96,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Figures of 0.2.0](measurements/figures-of-0.2.0.md)
 - [Figures of 0.3.0 beside the release 49ab8a7](measurements/figures-of-0.3.0.md)
 - [Figures of commit 748b64b](measurements/figures-of-748b64b.md)
+- [The second tester's report on format 3, the scheduler and the cache](measurements/independent-check-of-format-3-final.md)
 - [The independent check of catalog format 3, the scheduler and the cache](measurements/independent-check-of-format-3.md)
 - [Independent check](measurements/independent-check.md)
 - [Start-up, index repair and scrubbing at 50 TB](measurements/large-nodes.md)

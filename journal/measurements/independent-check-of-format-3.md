@@ -17,4 +17,4 @@ No acknowledged version was lost, and no wrong byte was returned. An erased site
 - In the second run, `pending_replication` was once not 0 at every node within 60 s of a disk fault, under load. It was 21 s later. The cause was not examined.
 
 Use by hand found [two faults of the cache](../bugs/clients/cache-owns-common-directory-name.md), and before that [those of the stale check](../decisions/stale-editor-buffers.md#builds-look-like-editors).
-The fixes of both were checked only with the testers' scripts.
+[The second tester's own report](independent-check-of-format-3-final.md) has two more runs on `f5c83229`, and its check of those fixes.
