@@ -13,7 +13,7 @@ use crate::instruction::{MATCH_BYTES_MIN, push_match};
 use crate::ranges::{get_length, intersect_ranges, merge_ranges};
 use crate::token::{Layout, LayoutWriter, Origin, PieceFragment, Space, write_token_delta};
 use crate::window::{EncodedWindow, WindowContents, get_window_range};
-use deltastore_tokens::Piece;
+use deltastore_transcode::Piece;
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::sync::Arc;

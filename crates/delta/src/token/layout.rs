@@ -8,7 +8,7 @@
 use crate::encoding::CONTENT_BYTES_MAX;
 use crate::error::{DeltaError, Result, ensure_valid};
 use crate::varint::{Parser, write_varint};
-use deltastore_tokens::{Coding, DeflateCoding, EdgeBits, Piece, SeparatorRun};
+use deltastore_transcode::{Coding, DeflateCoding, EdgeBits, Piece, SeparatorRun};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 

@@ -5,7 +5,7 @@ use crate::error::Result;
 use crate::excerpt::Excerpt;
 use crate::source::{ReadAt, read_range};
 use deltastore_scheduler::map_small_in_order;
-use deltastore_tokens::{Cursor, scan_chunk};
+use deltastore_transcode::{Cursor, scan_chunk};
 use std::ops::Range;
 
 const SAMPLE_COUNT: u64 = 3;

@@ -6,7 +6,7 @@ use crate::excerpt::Excerpt;
 use crate::ranges::{get_length, intersect_ranges, invert_ranges, merge_ranges};
 use crate::source::{ReadAt, read_range};
 use deltastore_scheduler::{map_in_order, map_in_parallel};
-use deltastore_tokens::{
+use deltastore_transcode::{
     CHUNK_BYTES, CHUNK_TOKEN_BYTES_MAX, Cursor, FoundPiece, Piece, START_LOOKAHEAD_BYTES,
     ScannedChunk, find_restart_point, get_window_range, scan_chunk,
 };

@@ -3,7 +3,7 @@
 
 use std::io::Write;
 
-use deltastore_tokens::{Coding, Cursor, EdgeBits, Piece, SeparatorRun, scan_chunk};
+use deltastore_transcode::{Coding, Cursor, EdgeBits, Piece, SeparatorRun, scan_chunk};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
