@@ -12,11 +12,11 @@ WINDOWS_JOBS := $(WINDOWS_SHARDS:%=windows-%)
 # These compile on the cores that `build` and the tests leave idle.
 BACKGROUND_JOBS := $(RELEASE_JOBS) windows-build macos rust-lint
 
-.PHONY: tests upgrade platforms lint build virtualenv rust doc acceptance scenarios python \
+.PHONY: tests upgrade platforms lint build virtualenv rust doc system scenarios python \
 	independent format benchmarks faults demo windows-build macos rust-lint python-lint \
 	$(UPGRADE_JOBS) $(RELEASE_JOBS) $(WINDOWS_JOBS)
 
-tests: rust acceptance scenarios platforms upgrade python benchmarks faults independent format doc demo
+tests: rust system scenarios platforms upgrade python benchmarks faults independent format doc demo
 upgrade: $(UPGRADE_JOBS)
 platforms: $(WINDOWS_JOBS) macos
 lint: rust-lint python-lint
@@ -49,9 +49,9 @@ rust: build
 doc: build
 	cargo test --workspace --locked --doc --no-fail-fast
 
-acceptance: build virtualenv
+system: build virtualenv
 	$(USE_MEMORY)
-	$(call run_pytest,12,3) tests/acceptance
+	$(call run_pytest,12,3) tests/system
 
 scenarios: build virtualenv
 	$(USE_MEMORY)

@@ -5,9 +5,9 @@ import os
 
 import pytest
 
+from backup.test_restore_history import erase_nodes
 from cluster import find_binary
 from operations import open_dev, run_cli
-from test_restore_history import erase_nodes
 
 
 @pytest.mark.parametrize("cause", ["no_lock", "stopped_site"])

@@ -4,9 +4,9 @@ from contextlib import asynccontextmanager
 
 import pytest
 
+from backup.test_backup import SECRET, flip_byte, restore_in_place
+from backup.test_restore_history import erase_nodes
 from operations import open_dev, run_cli, save_change
-from test_backup import SECRET, flip_byte, restore_in_place
-from test_restore_history import erase_nodes
 
 # A version with this query precedes the lost ones in time, as after an import or with a slow clock.
 EARLY_ORIGIN = {"author": "carl", "time": "2020-01-01T00:00:00Z"}

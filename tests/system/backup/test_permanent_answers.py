@@ -5,11 +5,11 @@ from datetime import UTC, datetime
 
 import pytest
 
+from backup.test_backup import flip_byte
+from backup.test_backup_damage import replace_last_numbers
 from cluster import build_target, gather_results
 from operations import open_dev, run_cli
-from test_backup import flip_byte
-from test_backup_damage import replace_last_numbers
-from test_server_numbers import get_json
+from trees.test_numbers import get_json
 
 IMPORTED = {"author": "ada", "time": "2001-01-01T00:00:00Z"}
 READ_TIME = "2010-01-01T00:00:00Z"

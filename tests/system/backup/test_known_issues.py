@@ -9,11 +9,11 @@ from random import Random
 
 import pytest
 
+from access.test_revocations import create_token_with_fast_clock, get_statuses
+from backup.test_backup import restore_in_place
+from backup.test_restore_history import abandon_last_site
 from cluster import Client, compute_hash, wait_until
 from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json, stage_contents
-from test_backup import restore_in_place
-from test_restore_history import abandon_last_site
-from test_revocations import create_token_with_fast_clock, get_statuses
 
 # The first page of partition 0, as `backup create` asks for it.
 LOG_EXPORT_REQUEST = ("POST", "/v1/backup/log", bytes(2))

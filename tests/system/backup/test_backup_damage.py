@@ -8,11 +8,11 @@ from random import Random
 
 import pytest
 
+from backup.test_backup import flip_byte, read_history, restore_in_place
 from cluster import compute_hash, find_binary
+from failures.test_disks import compile_library
 from operations import open_dev, run_cli, save_change, send_json
-from test_backup import flip_byte, read_history, restore_in_place
-from test_purge import SECRET, list_files_with
-from test_server_disks import compile_library
+from purge.test_purge import SECRET, list_files_with
 
 
 def flip_bit(path, offset, bit=0):

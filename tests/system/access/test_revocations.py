@@ -11,9 +11,9 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from cluster import Client, build_target, find_binary, wait_until
+from failures.test_disks import configure_disks, create_disks, wait_for_disks
 from faults import create_clock_variables, pause_until_down, restart_with_clock_offset
 from operations import create_user, open_dev, run_cli, send_json
-from test_server_disks import configure_disks, create_disks, wait_for_disks
 
 REPRESENTATION = {"Prefer": "return=representation"}
 

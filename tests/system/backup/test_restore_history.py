@@ -10,10 +10,10 @@ from datetime import UTC, datetime
 
 import pytest
 
+from backup.test_backup import open_proxy, restore_in_place, start_cli
 from cluster import build_target, find_binary, wait_until
 from operations import create_user, open_dev, run_cli, save_change
-from test_backup import open_proxy, restore_in_place, start_cli
-from test_purge import open_intercepting_proxy
+from purge.test_purge import open_intercepting_proxy
 
 
 async def erase_nodes(cluster, nodes):

@@ -3,8 +3,8 @@
 from contextlib import AsyncExitStack
 from random import Random
 
+from administration.test_operations import wait_for_metric
 from operations import MIB, create_user, open_dev, read_metric, start_request
-from test_server_operations import wait_for_metric
 
 
 async def test_slow_bodies_hold_only_the_memory_that_they_fill() -> None:

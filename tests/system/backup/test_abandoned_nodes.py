@@ -1,8 +1,8 @@
 """Nodes that missed a restore, and whose data directories an earlier release wrote."""
 
+from backup.test_restore_history import erase_nodes
 from cluster import wait_until
 from operations import open_dev, run_cli
-from test_restore_history import erase_nodes
 
 
 async def test_upgraded_node_without_a_record_stays_with_its_abandoned_site(tmp_path):

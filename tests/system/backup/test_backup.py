@@ -12,7 +12,7 @@ from aiohttp.test_utils import RawTestServer
 
 from cluster import Client, build_target, find_binary, gather_results, wait_until
 from operations import MIB, create_user, open_dev, run_cli, save_change, send_json
-from test_purge import SECRET, list_files_with
+from purge.test_purge import SECRET, list_files_with
 
 DEPOTS = ("game", "art", "release")
 

@@ -23,7 +23,7 @@ from cluster import (
     wait_until,
 )
 from operations import MIB, TopologyWriter, open_dev, run_cli, save_change, send_json
-from test_purge import open_intercepting_proxy
+from purge.test_purge import open_intercepting_proxy
 
 
 async def wait_until_settled(client: Client) -> Json:

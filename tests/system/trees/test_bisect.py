@@ -9,7 +9,7 @@ from pathlib import Path
 from cluster import find_binary
 from operations import open_dev, run_cli
 
-SCRIPT = Path(__file__).parents[2] / "scripts/bisect"
+SCRIPT = Path(__file__).parents[3] / "scripts/bisect"
 CHECK = "echo >>../steps; test ! -e broken || exit 125; grep -q 60 frame_rate"
 
 

@@ -15,7 +15,7 @@ import pytest
 from cluster import Client, wait_until
 from operations import TopologyWriter, open_dev, read_metric
 
-RULES = Path(__file__).parents[2] / "deploy/alerts.yml"
+RULES = Path(__file__).parents[3] / "deploy/alerts.yml"
 # That alert follows the free space of the test machine, so it is tested with given samples.
 ALERTS_QUERY = 'ALERTS{alertname!="DeltastoreDiskSpaceLow"}'
 

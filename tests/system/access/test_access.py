@@ -9,10 +9,10 @@ from urllib.parse import urlsplit
 
 import aiohttp
 
+from administration.test_membership import start_node
+from administration.test_operations import wait_for_status
 from cluster import Client, Cluster, find_binary, wait_until
 from operations import TopologyWriter, create_user, open_dev, read_metric, run_cli
-from test_server_membership import start_node
-from test_server_operations import wait_for_status
 
 DAY_S = 86_400
 
