@@ -156,7 +156,8 @@ The same tester found more:
 - The upgrade dropped the check of a file with a saved rename, and refused an unsaved `undo`. Both records of 0.3.1 are now read.
 - A user who saved an edit and then removed an earlier line was refused. A file with all of the edits that were saved after the command is no buffer from before it.
 - A repeated pair of lines was anchored only in the texts that repeat it, so its hash differed between the three. A unit test showed that miss.
-- **Still open, as in 0.3.1:** a buffer from before an unsaved `undo`, `cherry-pick` or `restore` is missed, also with `--loaded`, since the replaced version is the parent. Untried: make the parent a candidate while that result is unsaved.
+- A buffer from before an unsaved `undo`, `cherry-pick` or `restore` was missed, also with `--loaded`, since the replaced version is the parent. The parent is now a candidate while that result is unsaved.
+  A merged text has no id, so `status` names the parent before and after a reload; only then do the bytes decide in spite of `--loaded`.
 
 ### The smaller test that failed
 

@@ -257,16 +257,54 @@ fn a_reversal_that_keeps_a_later_saved_edit_is_not_stale() {
     bob.save_file("a", format!("{first_text}work\n"), 0);
 }
 
-/// Known issue: the replaced version is the parent, so the check has no other candidate.
+#[test]
+fn a_buffer_from_before_an_unsaved_result_is_refused() {
+    let first_text = create_long_text();
+    // With a later edit, the result of `undo` is no version.
+    for (command, later_line) in [("undo", ""), ("undo", "later\n"), ("restore", "")] {
+        for (names_version, is_reloaded) in
+            [(false, false), (true, false), (false, true), (true, true)]
+        {
+            let (_cluster, ann, bob) = start_pair(&[("a", &first_text)]);
+            let first_id = ann.get_heads("a")[0]["id"].as_str().unwrap().to_owned();
+            ann.save_file("a", format!("bad\n{first_text}"), 0);
+            if !later_line.is_empty() {
+                ann.save_file("a", format!("bad\n{first_text}{later_line}"), 0);
+            }
+            bob.run_json(&["sync"], 0);
+            let load_file = || {
+                let id = bob.run_json(&["status", "a"], 0)["versions"]["a"].clone();
+                (bob.read_text("a"), format!("--loaded=a={}", id.as_str().unwrap()))
+            };
+            let stale_buffer = load_file();
+            match command {
+                "undo" => bob.run_json(&["undo", "2"], 0),
+                _ => bob.run_json(&["restore", "a", "--version", &first_id], 0),
+            };
+            let (text, option) = if is_reloaded { load_file() } else { stale_buffer };
+            bob.write_file("a", format!("{text}bob\n"));
+            let mut arguments = vec!["save", "-m", "edit"];
+            arguments.extend(names_version.then_some(&*option));
+            let report = bob.run_json(&arguments, if is_reloaded { 0 } else { 3 });
+            assert_eq!(list_fields(&report["files"], "path").len(), usize::from(is_reloaded));
+            if !is_reloaded {
+                bob.run_json(&["save", "-m", "edit", "--trust-parents"], 0);
+            }
+        }
+    }
+}
+
+/// Known issue: without the mark of `edit`, only the bytes are evidence.
 #[test]
 #[should_panic(expected = "the stale edit is missed")]
-fn a_buffer_from_before_an_unsaved_undo_is_refused() {
-    let first_text = create_long_text();
-    let (_cluster, ann, bob) = start_pair(&[("a", &first_text)]);
-    ann.save_file("a", format!("bad\n{first_text}"), 0);
+fn a_small_stale_edit_of_an_unmarked_scene_is_refused() {
+    let (_cluster, ann, _) = start_pair(&[]);
+    ann.save_file("scene", create_scene(1, 0), 0);
+    let (_directory, bob) = clone_on_disk(&ann);
+    fs::read(bob.root.join("scene")).unwrap();
+    ann.save_file("scene", create_scene(2, 1), 0);
     bob.run_json(&["sync"], 0);
-    bob.run_json(&["undo", "2"], 0);
-    bob.write_file("a", format!("bad\n{first_text}bob\n"));
-    let output = bob.create_command(&["save", "-m", "undo"]).output().unwrap();
+    write_by_rename(&bob, "scene", create_scene(3, 0));
+    let output = bob.create_command(&["save", "-m", "edit"]).output().unwrap();
     assert_eq!(output.status.code(), Some(3), "the stale edit is missed");
 }

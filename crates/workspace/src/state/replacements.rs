@@ -36,6 +36,16 @@ impl Replacement {
         }
     }
 
+    /// Returns whether the last command replaced the base of `file` with a result that is not saved yet.
+    /// A merge of heads does not count: a text that lacks it leaves them unmerged, and so loses nothing.
+    pub fn has_unsaved_result(&self, file: &FileState) -> bool {
+        let base_content = file.get_base_value().map(|value| value.content);
+        self.saved_edit_count == 0
+            && file.shown_heads.is_empty()
+            && self.written_content.is_some_and(|content| Some(content) != base_content)
+            && self.versions.first().is_some_and(|(_, base)| Some(base.id) == file.get_base_id())
+    }
+
     /// Returns the record after the save of an edit with `content`.
     pub fn count_saved_edit(self, content: Content) -> Self {
         let saved_edit_count = self.saved_edit_count + 1;

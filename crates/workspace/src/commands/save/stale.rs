@@ -70,6 +70,10 @@ pub async fn find_stale_edits(
         }
         let refused_id = record.named_edit.filter(|(content, _)| *content == local.value.content);
         let named_id = loaded_versions.get(key).copied().or(refused_id.map(|(_, id)| id));
+        // A result that is no version has the id of its parent, before and after a reload.
+        let is_ambiguous = file.source.is_none() && record.has_unsaved_result(&origin.file);
+        let named_id =
+            named_id.filter(|id| !is_ambiguous || origin.file.get_base_id() != Some(*id));
         let loaded = match (named_id, marked.get(key)) {
             (Some(id), _) => find_named_version(depot, [working, origin], &record, id).await?,
             // A merge of heads was compared before it was written, and has a check of its own.
@@ -116,8 +120,12 @@ async fn find_named_version(
     record: &Replacement,
     id: VersionId,
 ) -> Result<Option<(String, Base)>> {
-    let source = working.file.source.as_ref();
-    if [origin.file.get_base_id(), source.map(|source| source.id)].contains(&Some(id)) {
+    let source_id = working.file.source.as_ref().map(|source| source.id);
+    let (parent_id, current_content) = match record.has_unsaved_result(&origin.file) {
+        true => (None, record.written_content),
+        false => (origin.file.get_base_id(), origin.file.get_base_value().map(|v| v.content)),
+    };
+    if [parent_id, source_id].contains(&Some(id)) {
         return Ok(None);
     }
     let mut named = record.versions.iter().find(|(_, base)| base.id == id).cloned();
@@ -130,8 +138,7 @@ async fn find_named_version(
         let path = &working.file.path;
         return Err(Error::Workspace(format!("--loaded={id} is no version of path={path:?}")));
     };
-    let is_current = origin.file.get_base_value().is_some_and(|base| base.content == value.content);
-    Ok((!is_current).then_some((path, base)))
+    Ok((current_content != Some(value.content)).then_some((path, base)))
 }
 
 /// Reads the versions of one file.
@@ -208,7 +215,15 @@ async fn find_loaded_version(
     directory: &Path,
 ) -> Result<Option<(String, Base)>> {
     let (prefix, content) = (&workspace.prefix, local.value.content);
-    let parent = prefix.create_reference(&origin.file.path, origin.file.base)?;
+    let written_file = match (record.written_content, &record.written_version) {
+        (Some(content), None) => workspace.cache.find_written_file(content).await,
+        _ => None,
+    };
+    // A buffer from before an unsaved result has the content of the parent.
+    let is_parent_replaced = record.has_unsaved_result(&origin.file)
+        && (written_file.is_some() || record.written_version.is_some());
+    let parent = origin.file.base.filter(|_| !is_parent_replaced);
+    let parent = prefix.create_reference(&origin.file.path, parent)?;
     let mut current = Vec::<VersionReference>::new();
     for version in
         [parent, working.file.source.clone(), record.written_version].into_iter().flatten()
@@ -262,9 +277,7 @@ async fn find_loaded_version(
     for (version, loaded) in candidates {
         older.extend(reader.read_version(version).await?.map(|file| (file, loaded)));
     }
-    if let Some(content) = record.written_content.filter(|content| !is_version(*content))
-        && let Some(path) = workspace.cache.find_written_file(content).await
-    {
+    if let Some(path) = written_file.filter(|_| !record.written_content.is_some_and(is_version)) {
         newer = reader.read_merge(&path).map_err(|error| Error::from_io(&path, error))?;
     }
     if current.is_empty() && newer.is_empty() {
