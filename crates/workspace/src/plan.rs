@@ -10,6 +10,7 @@ pub(crate) mod history;
 pub(crate) mod lost_versions;
 pub(crate) mod merge_outcome;
 pub(crate) mod merge_trees;
+mod origins;
 pub(crate) mod pick;
 pub(crate) mod renames;
 pub(crate) mod resolve;
@@ -29,7 +30,7 @@ use crate::names::is_marker;
 use crate::plan::text::MergedText;
 use crate::prefix::Prefix;
 use crate::state::Update;
-use crate::state::file::{FileState, FileValue};
+use crate::state::file::{FileState, FileValue, Source};
 use crate::state::locks::HeldLocks;
 use crate::working_copy::{LocalFile, get_local_value};
 
@@ -57,7 +58,7 @@ impl WorkingFile {
 
     /// Returns whether the file is still at its path, so that a file with it as the source is a copy.
     pub fn is_copy_source(&self) -> bool {
-        let is_own_version = |source: &VersionReference| Some(source.id) == self.file.get_base_id();
+        let is_own_version = |source: &Source| Some(source.id) == self.file.get_base_id();
         self.local.is_some()
             && !self.file.is_removed
             && self.file.source.as_ref().is_none_or(is_own_version)

@@ -7,7 +7,7 @@ use deltastore_model::{FilePath, fold_path};
 
 use crate::paths::spell_key;
 use crate::report::FileLock;
-use crate::state::file::{Base, Head, HeadsByKey};
+use crate::state::file::{Base, Head, HeadsByKey, Source};
 
 /// The directory of the cluster that a workspace tracks. It ends with `/`.
 #[derive(Clone, PartialEq)]
@@ -57,9 +57,15 @@ impl Prefix {
         path: &str,
         base: Option<Base>,
     ) -> Result<Option<VersionReference>> {
-        let Some(Base { id, storage_key, value: Some(value) }) = base else { return Ok(None) };
+        let Some(Base { id, storage_key, value: Some(value), .. }) = base else { return Ok(None) };
         let path = self.get_server_path(path)?;
         Ok(Some(VersionReference { path, id, content: value.content, storage_key }))
+    }
+
+    /// Like `create_reference`, for a working file that continues the file of `base`.
+    pub fn create_source(&self, path: &str, base: Option<Base>) -> Result<Option<Source>> {
+        let Some(base) = base.filter(|base| base.value.is_some()) else { return Ok(None) };
+        Ok(Source::new(self.get_server_path(path)?, base))
     }
 
     /// Returns the current heads of a file, the newest last.

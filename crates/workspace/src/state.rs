@@ -106,15 +106,11 @@ impl State {
     pub fn open(file: Arc<dyn StateFile>) -> Result<Self> {
         let convert_error = |error| Error::from_io(file.get_path(), error);
         let table = Table::open(file.clone()).map_err(convert_error)?;
-        let mut state = Self { file: file.clone(), table };
+        let state = Self { file: file.clone(), table };
         match state.table.get_format() {
-            1 => return Self::create(file, migration::convert_state(&state)?),
-            2 | 3 => state.table.write_snapshot().map_err(convert_error)?,
-            _ => {}
+            1..=4 => Self::create(file, migration::convert_state(&state)?),
+            _ => Ok(state),
         }
-        migration::convert_lost_undos(&mut state)?;
-        migration::convert_rename_origins(&mut state)?;
-        Ok(state)
     }
 
     pub fn commit_update(&mut self, update: Update) -> Result<()> {
@@ -235,8 +231,8 @@ mod tests {
             content: Content { hash: Default::default(), size: 9 },
             mode: FileMode::Executable,
         };
-        let base =
-            Base { id: VersionId([1; 16]), storage_key: StorageKey([2; 8]), value: Some(value) };
+        let (id, storage_key) = (VersionId([1; 16]), StorageKey([2; 8]));
+        let base = Base { id, storage_key, value: Some(value), file_id: Some(id.into()) };
         let file = FileState {
             stat: Some(FileStat { size: 9, modified_ns: 1, ..FileStat::default() }),
             base: Some(base),

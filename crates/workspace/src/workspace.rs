@@ -13,7 +13,6 @@ use crate::commands::lock_holder::{
     create_initial_holder, create_unique_holder, forget_copied_locks, update_holder_root,
 };
 use crate::commands::observe::find_unmatched_paths;
-use crate::commands::transfer::copies::update_unrecorded_copies;
 use crate::names::{LOST_AND_FOUND, STATE_DIRECTORY, check_name};
 use crate::prefix::Prefix;
 use crate::remote::Cluster;
@@ -182,7 +181,6 @@ impl Workspace {
         let workspace = Self::load(Arc::new(Disk::open(root)?), state)?;
         let mut workspace = Self { is_snapshot: lock.is_none(), _lock: lock, ..workspace };
         if !workspace.is_snapshot {
-            update_unrecorded_copies(&mut workspace.state)?;
             forget_copied_locks(&mut workspace)?;
             workspace.state.finish_locking(false)?;
             update_holder_root(&mut workspace)?;

@@ -43,8 +43,8 @@ pub async fn list_unsaved_differences(
             None => (!renamed.contains(&key)).then(Vec::new),
         };
         let Some(after) = after else { return Ok(None) };
-        let before = match workspace.prefix.create_reference(&file.path, file.base)?.or(file.source)
-        {
+        let saved = workspace.prefix.create_source(&file.path, file.base)?.or(file.source);
+        let before = match saved.map(|saved| saved.to_reference()) {
             Some(version) => ignore_error(depot.read_text(&version).await, ErrorCode::Purged)?
                 .flatten()
                 .map(Vec::from),

@@ -369,16 +369,17 @@ async fn merge_edit(
     edit: &Edit,
     file: &FileState,
 ) -> Result<Option<(MergedText, FileMode)>> {
-    let ours = depot.prefix.create_reference(&file.path, file.base)?.zip(file.get_base_value());
+    let ours = depot.prefix.create_source(&file.path, file.base)?.zip(file.get_base_value());
     let sides = [get_saved_value(&edit.before), ours, get_saved_value(&edit.after)];
     let [Some(base), Some(ours), Some(theirs)] =
         sides.map(|side| side.filter(|(_, value)| value.mode != FileMode::SymbolicLink))
     else {
         return Ok(None);
     };
-    let Some(base_text) = depot.read_text(&base.0).await? else { return Ok(None) };
+    let Some(base_text) = depot.read_text(&base.0.to_reference()).await? else { return Ok(None) };
+    let versions = [&ours, &theirs].map(|(source, _)| source.to_reference());
     let (our_text, their_text) =
-        futures::try_join!(depot.read_text(&ours.0), depot.read_text(&theirs.0))?;
+        futures::try_join!(depot.read_text(&versions[0]), depot.read_text(&versions[1]))?;
     let their_text = edit.restored_text.as_deref().or(their_text.as_deref());
     let mode = merge_modes(base.1.mode, ours.1.mode, theirs.1.mode);
     Ok(our_text

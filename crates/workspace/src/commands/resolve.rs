@@ -12,7 +12,7 @@ pub(crate) mod unreported;
 use std::collections::BTreeSet;
 
 use deltastore_client::{Error, Result, Version};
-use deltastore_model::{VersionId, fold_path};
+use deltastore_model::{Origin, VersionId, fold_path};
 
 pub use self::merge::{MergeInputs, MergeTool};
 use crate::commands::executor::execute_plan;
@@ -175,12 +175,15 @@ async fn resolve_path(
     if let Some(destination) = &options.destination {
         let old = observe_keys(workspace, [key])?.remove(0);
         merged = list_merged_versions(workspace, depot, &old, carried.as_ref()).await?;
-        entries.push(match carried {
+        let entry = match carried {
             Some(working) => plan_entry(&workspace.prefix, working)?,
             None => {
                 move_edit(workspace, depot, old, &merged, destination, options.is_forced).await?
             }
-        });
+        };
+        // It continues the file of its parent, or else that of the old path.
+        let recorded_origin = entry.is_copy.then_some(Origin::Merge);
+        entries.push(PendingEntry { recorded_origin, ..entry });
     }
     entries.extend(plan_resolved_files(workspace, &keys, &colliding, &merged, options)?);
     if entries.is_empty() {
@@ -457,7 +460,7 @@ async fn take_head(
         };
         let mut target = target.succeed_state(file);
         if let Some(path) = spelling {
-            target.source = workspace.prefix.create_reference(&head.path, Some(head.base))?;
+            target.source = workspace.prefix.create_source(&head.path, Some(head.base))?;
             target.path = path.into();
         }
         if spelling.is_some() || mode.is_some() || !opposing.is_empty() {
@@ -519,7 +522,7 @@ async fn move_edit(
         base: parent.map(Base::from_version),
         shown_heads: heads.clone(),
         // It links the edit to its history, in which a later merge finds the common ancestor.
-        source: workspace.prefix.create_reference(&old.file.path, old.file.base)?,
+        source: workspace.prefix.create_source(&old.file.path, old.file.base)?,
         ..FileState::create_untracked(path)
     };
     let target = target.succeed_state(&new.file);

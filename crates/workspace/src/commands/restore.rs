@@ -19,7 +19,6 @@ use crate::commands::restore::spellings::{fetch_parent_paths, list_former_spelli
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
-use crate::commands::transfer::copies::list_unsaved_copies;
 use crate::commands::transfer::respell_paths;
 use crate::paths::{join_path, list_directories};
 use crate::plan::ancestry::Ancestry;
@@ -35,7 +34,7 @@ use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
-use crate::state::file::{FileState, Head, HeadsByKey, is_conflict};
+use crate::state::file::{FileState, Head, HeadsByKey, Relation, is_conflict};
 use crate::state::pins::Pin;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
@@ -49,9 +48,11 @@ pub async fn revert_files(
 ) -> Result<SyncReport> {
     record_stored_save(workspace, Some(depot)).await?;
     record_local_spellings(workspace, named)?;
-    let mut renames = list_chained_renames(&workspace.prefix, &workspace.state)?;
-    let copies = list_unsaved_copies(&workspace.state)?;
-    renames.retain(|(_, new_key)| !copies.contains_key(new_key));
+    let mut renames = Vec::new();
+    for (old_key, new_key) in list_chained_renames(&workspace.prefix, &workspace.state)? {
+        let is_copy = workspace.state.find_file(&new_key, "")?.has_relation(Relation::Copy);
+        renames.extend((!is_copy).then_some((old_key, new_key)));
+    }
     let (selection, held) =
         (select_related_paths(workspace, named, &renames)?, workspace.state.get_locks()?.held);
     let files = workspace
@@ -74,8 +75,7 @@ pub async fn revert_files(
             Err((path, error)) => failures.push(Failure::new(&path, &error)),
         }
     }
-    let has_unrecorded_copies = workspace.state.has_setting(setting::HAS_UNRECORDED_COPIES);
-    let copy_keys = list_possible_copies(&observed, &renames, has_unrecorded_copies);
+    let copy_keys = list_possible_copies(&observed, &renames);
     let parent_paths = fetch_parent_paths(depot, &observed).await?;
     let plan =
         plan_revert(&workspace.prefix, observed, &renames, &copy_keys, &parent_paths, named)?;
@@ -263,7 +263,7 @@ async fn fetch_values(
         if let Some(Head { path, base, .. }) =
             heads.into_iter().rfind(|head| head.base.value.is_some())
         {
-            let saved = workspace.prefix.create_reference(&path, Some(base))?.zip(base.value);
+            let saved = workspace.prefix.create_source(&path, Some(base))?.zip(base.value);
             values.extend(saved.map(|saved| (key, (path, saved))));
         }
     }

@@ -1,7 +1,6 @@
 //! `mv`, `cp` and `rm`: changes to working files that the next save records. They use the cluster
 //! only to lock lockable files, and to find the versions that a restore has lost.
 
-pub(crate) mod copies;
 mod resumption;
 
 use std::collections::BTreeSet;
@@ -274,7 +273,6 @@ async fn transfer_files(
     {
         replace_guids(workspace, &mut plan)?;
     }
-    copies::record_copies(&workspace.state, &mut plan, transfer)?;
     let mut report = execute_edit(workspace, depot, plan).await?;
     // The move of one file may be what unblocks the recorded transfer.
     if report.failures.is_empty() && pending.files.len() != 1 {

@@ -67,7 +67,7 @@ pub fn create_lost_state(
             let base = Some(Base::from_version(head));
             return Ok(FileState {
                 base,
-                source: prefix.create_reference(&get_path(head), base)?,
+                source: prefix.create_source(&get_path(head), base)?,
                 ..state
             });
         }

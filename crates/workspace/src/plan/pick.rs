@@ -4,7 +4,7 @@ pub(crate) mod chains;
 
 use std::collections::BTreeMap;
 
-use deltastore_client::{Error, Result, Version, VersionReference};
+use deltastore_client::{Error, Result, Version};
 use deltastore_model::fold_path;
 
 use crate::paths::{join_path, list_directories, split_path};
@@ -13,7 +13,7 @@ use crate::plan::resolve::create_merge_write;
 use crate::plan::restore::{SavedValue, create_restore_write};
 use crate::plan::text::MergedText;
 use crate::plan::{Plan, WorkingFile};
-use crate::state::file::{FileMode, FileValue};
+use crate::state::file::{Base, FileMode, FileValue, Source};
 use crate::working_copy::get_local_value;
 
 /// What to do with a file that both sides changed and that does not merge.
@@ -42,7 +42,8 @@ pub struct Edit {
 
 pub fn get_saved_value(version: &Option<Version>) -> Option<SavedValue> {
     let version = version.as_ref()?;
-    VersionReference::from_version(version).zip(FileValue::from_version(version))
+    let base = Base::from_version(version);
+    Source::new(version.path.clone(), base).zip(base.value)
 }
 
 impl Edit {
@@ -180,9 +181,7 @@ fn plan_pick(
     let keeps_value =
         edit.keeps_value(ours) || (edit.needs_merge(ours) && policy == PickPolicy::Keep);
     let saved = match keeps_value {
-        true => {
-            constraints.prefix.create_reference(&current.file.path, current.file.base)?.zip(ours)
-        }
+        true => constraints.prefix.create_source(&current.file.path, current.file.base)?.zip(ours),
         false => get_saved_value(&edit.after),
     };
     let create_write = |working| match merged {

@@ -12,7 +12,7 @@ use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::selection::Selection;
 use crate::state::State;
-use crate::state::file::{FileState, FileValue};
+use crate::state::file::{FileState, FileValue, Source};
 use crate::working_copy::get_local_value;
 
 /// Links each of `additions` to an unused one of `removals` for which `describe` gives the same.
@@ -258,7 +258,7 @@ pub fn detect_renames(prefix: &Prefix, unsaved: &mut [WorkingFile]) -> Result<()
     let (mut deleted, mut by_path) = (HashMap::new(), HashMap::new());
     for (index, WorkingFile { file, local, .. }) in unsaved.iter().enumerate() {
         if local.is_none()
-            && let Some(reference) = prefix.create_reference(&file.path, file.base)?
+            && let Some(reference) = prefix.create_source(&file.path, file.base)?
         {
             by_path.insert(reference.path.get_folded().to_owned(), index);
             deleted.insert(index, reference);
@@ -270,7 +270,7 @@ pub fn detect_renames(prefix: &Prefix, unsaved: &mut [WorkingFile]) -> Result<()
         if let Some(index) = by_path.get(source.path.get_folded())
             && deleted[index].content == source.content
         {
-            *source = deleted[index].clone();
+            *source = Source { relation: source.relation, ..deleted[index].clone() };
             linked.insert(index);
         }
     }

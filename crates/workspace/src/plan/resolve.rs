@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use deltastore_client::{Error, Result, VersionReference};
+use deltastore_client::{Error, Result};
 use deltastore_model::{VersionId, fold_path};
 
 use crate::plan::renames::find_source_key;
@@ -12,7 +12,7 @@ use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::state::State;
 use crate::state::file::{
-    Base, FileMode, FileState, FileValue, Head, HeadsByKey, has_content, is_conflict,
+    FileMode, FileState, FileValue, Head, HeadsByKey, Source, has_content, is_conflict,
 };
 use crate::state::pending::{MarkedMerge, PendingEntry};
 use crate::working_copy::LocalFile;
@@ -49,13 +49,11 @@ pub fn list_mergeable_heads(working: &WorkingFile) -> Option<Vec<&Head>> {
 
 /// Returns the version that the content of `file` derives from: the source of a rename, or its parent.
 pub fn find_origin(prefix: &Prefix, file: &FileState) -> Option<Head> {
-    let is_other_file = |source: &&VersionReference| {
+    let is_other_file = |source: &&Source| {
         prefix.find_key(&source.path).is_some_and(|key| key != fold_path(&file.path))
     };
     let source = file.source.as_ref().filter(is_other_file).map(|source| {
-        let VersionReference { path, id, storage_key, content } = source;
-        let value = Some(FileValue { content: *content, mode: file.get_recorded_mode() });
-        (prefix.get_relative_path(path), Base { id: *id, storage_key: *storage_key, value })
+        (prefix.get_relative_path(&source.path), source.to_base(file.get_recorded_mode()))
     });
     let parent = file.base.filter(|base| base.value.is_some()).map(|base| (&*file.path, base));
     let create_head = |(path, base): (&str, _)| Head { base, path: path.into(), ..Head::default() };
@@ -250,7 +248,7 @@ fn plan_merge(
             .chain(edited)
             .map(|base| base.id)
             .collect(),
-        source: prefix.create_reference(&file.path, equal.map(|head| head.base))?,
+        source: prefix.create_source(&file.path, equal.map(|head| head.base))?,
         ..FileState::create_untracked(&file.path)
     };
     let entry = plan_entry(prefix, WorkingFile { key, file: merged, local })?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use deltastore_client::{Error, Result, VersionReference};
+use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
 
 use crate::paths::join_path;
@@ -11,7 +11,7 @@ use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::selection::Selection;
 use crate::state::State;
-use crate::state::file::{FileState, FileValue, Head, is_conflict};
+use crate::state::file::{FileState, FileValue, Head, Relation, Source, is_conflict};
 
 /// Returns `file` without its marks, and with the spelling of its parent.
 pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
@@ -23,18 +23,19 @@ pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
 }
 
 /// Returns the keys of the edited new `files` that are a new path of one of `renames`, but may be copies:
-/// their source has several new paths, or the state `has_unrecorded_copies`.
+/// their source has several new paths, or `Relation::Unknown`.
 pub fn list_possible_copies(
     files: &[WorkingFile],
     renames: &[(String, String)],
-    has_unrecorded_copies: bool,
 ) -> BTreeSet<String> {
     let mut path_counts = HashMap::<_, usize>::new();
     renames.iter().for_each(|(old_key, _)| *path_counts.entry(old_key).or_default() += 1);
-    let ambiguous = renames.iter().filter(|(key, _)| has_unrecorded_copies || path_counts[key] > 1);
-    let new_keys = BTreeSet::from_iter(ambiguous.map(|(_, new_key)| new_key));
+    let counts: HashMap<_, _> = renames.iter().map(|(old, new)| (new, path_counts[old])).collect();
+    let may_be_copy = |WorkingFile { key, file, .. }: &&WorkingFile| {
+        counts.get(key).is_some_and(|&count| count > 1 || file.has_relation(Relation::Unknown))
+    };
     let edited = files.iter().filter(|working| working.is_new() && working.has_unsaved_content());
-    edited.map(|working| &working.key).filter(|key| new_keys.contains(key)).cloned().collect()
+    edited.filter(may_be_copy).map(|working| working.key.clone()).collect()
 }
 
 /// Gives `files` the values and the paths of their parents. A file that was never saved is kept, unless it is an
@@ -127,7 +128,7 @@ pub fn keep_directory_spellings(state: &State, plan: &mut Plan) -> Result<()> {
 }
 
 /// A saved version with its value.
-pub type SavedValue = (VersionReference, FileValue);
+pub type SavedValue = (Source, FileValue);
 
 /// Returns the write that gives `working` the value `saved`, or removes it. It keeps its parent, so
 /// the next save makes that value the newest.
@@ -139,5 +140,9 @@ pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> 
     let source = Some(version.clone())
         .filter(|_| is_respelled || Some(value) != working.file.get_base_value());
     let target = FileState { source, is_removed: false, ..working.file.clone() };
-    working.create_write_from(target, Some(value), WriteSource::Version(version.into()))
+    working.create_write_from(
+        target,
+        Some(value),
+        WriteSource::Version(version.to_reference().into()),
+    )
 }

@@ -11,11 +11,13 @@ use deltastore_model::{CopySource, ErrorCode, fold_path};
 
 use crate::names::is_marker;
 use crate::plan::WorkingFile;
+use crate::plan::origins::{Role, assign_renames, choose_origin};
 use crate::prefix::Prefix;
 use crate::remote::rights::Rights;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::State;
+use crate::state::file::Source;
 use crate::state::pending::PendingEntry;
 use crate::working_copy::get_local_value;
 use crate::working_copy::scan::Candidate;
@@ -126,17 +128,17 @@ pub fn plan_entry(prefix: &Prefix, unsaved: WorkingFile) -> Result<PendingEntry>
     };
     // An edit on top of a restored version is an ordinary edit of its parent. An edit of
     // another file keeps its source, or a merge would take the parent for its ancestor.
-    let is_other_file = |source: &VersionReference| {
-        prefix.find_key(&source.path).is_some_and(|key| key != fold_path(&path))
-    };
+    let is_other_file =
+        |source: &Source| prefix.find_key(&source.path).is_some_and(|key| key != fold_path(&path));
     let source = file.source.clone().filter(|source| {
         value
             .is_some_and(|value| is_new || value.content == source.content || is_other_file(source))
     });
     let is_copy = source.is_some();
-    let origin = source.or(prefix.create_reference(&path, file.base)?);
+    let recorded_origin = value.and_then(|_| choose_origin(prefix, &file, source.as_ref()));
+    let origin = source.or(prefix.create_source(&path, file.base)?).map(|s| s.to_reference());
     let (parents, base_id) = (file.get_parents(), file.get_base_id());
-    Ok(PendingEntry { path, parents, value, origin, is_copy, base_id, local })
+    Ok(PendingEntry { path, parents, value, origin, is_copy, recorded_origin, base_id, local })
 }
 
 /// Returns the entries of each change. If they exceed the limits of one, new files come first, and
@@ -148,8 +150,9 @@ pub fn plan_changes(
     // A rename belongs with its deletion, as far as the last change has room.
     unsaved.sort_by_key(|unsaved| (!unsaved.is_new(), unsaved.file.source.is_some()));
     let new_count = unsaved.partition_point(WorkingFile::is_new);
+    let roles = Vec::from_iter(unsaved.iter().map(Role::new));
     let entries = unsaved.into_iter().map(|unsaved| plan_entry(prefix, unsaved));
-    let entries = entries.collect::<Result<Vec<_>>>()?;
+    let mut entries = entries.collect::<Result<Vec<_>>>()?;
     let count_path_bytes = |entry: &PendingEntry| {
         let source = entry.origin.as_ref().filter(|_| entry.is_copy);
         prefix.as_str().len() + entry.path.len() + source.map_or(0, |s| s.path.as_str().len())
@@ -161,6 +164,9 @@ pub fn plan_changes(
              {CHANGE_ENTRY_COUNT_MAX} files); save them in parts with `deltastore save PATH...`",
             entries.len() - new_count
         )));
+    }
+    for range in &ranges {
+        assign_renames(prefix, &mut entries[range.clone()], &roles[range.clone()]);
     }
     let mut entries = entries.into_iter();
     Ok(ranges.into_iter().map(|range| entries.by_ref().take(range.len()).collect()).collect())

@@ -7,14 +7,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use deltastore_client::{Result, VersionReference};
+use deltastore_client::Result;
 use deltastore_model::fold_path;
 use unicode_normalization::UnicodeNormalization;
 
 use crate::paths::split_path;
 use crate::prefix::Prefix;
 use crate::state::State;
-use crate::state::file::FileState;
+use crate::state::file::{FileState, Source};
 use crate::state::setting::Aliases;
 
 /// HFS+ changes the normalization form of every name, so only a change of case is a rename.
@@ -57,8 +57,8 @@ pub fn find_copy_source(
     file: &FileState,
     target: &FileState,
     path: &str,
-) -> Result<Option<VersionReference>> {
-    let origin = file.source.clone().or(prefix.create_reference(&file.path, file.base)?);
+) -> Result<Option<Source>> {
+    let origin = file.source.clone().or(prefix.create_source(&file.path, file.base)?);
     Ok(origin.filter(|origin| {
         Some(origin.id) != target.get_base_id() || prefix.get_relative_path(&origin.path) != path
     }))

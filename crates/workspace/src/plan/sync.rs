@@ -282,7 +282,7 @@ impl SyncPlanner<'_> {
 
 #[cfg(test)]
 mod tests {
-    use deltastore_model::{ContentHash, StorageKey, VersionId};
+    use deltastore_model::{ContentHash, VersionId};
 
     use super::*;
     use crate::state::file::Base;
@@ -295,7 +295,7 @@ mod tests {
     fn create_head(id: u8, content: Option<u8>) -> Head {
         let value = content.map(create_value);
         Head {
-            base: Base { id: VersionId([id; 16]), storage_key: StorageKey([0; 8]), value },
+            base: Base { id: VersionId([id; 16]), value, ..Base::default() },
             path: "a".into(),
             time_us: id.into(),
             ..Head::default()

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::plan::renames::create_renamed_state;
 use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::prefix::Prefix;
+use crate::state::file::Relation;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Transfer {
@@ -25,7 +26,10 @@ pub fn plan_transfer(
     source.file.is_removed &= source.has_unsaved_work();
     let (mut target, value) =
         (create_renamed_state(prefix, &source.file, &destination.file)?, source.get_value());
-    target.is_open &= transfer == Transfer::Move;
+    if transfer == Transfer::Copy {
+        target.is_open = false;
+        target.source.iter_mut().for_each(|source| source.relation = Relation::Copy);
+    }
     match (source.local.clone().filter(|local| !local.is_directory()), transfer) {
         (Some(_), Transfer::Move) => plan.add_rename(
             source.create_removal(),

@@ -1,11 +1,11 @@
 //! Questions about the versions that a damaged backup has restored without their contents.
 
-use deltastore_client::{Error, Result, VersionReference, ignore_error};
+use deltastore_client::{Error, Result, ignore_error};
 use deltastore_model::{ErrorCode, FilePath, VersionId};
 
 use crate::paths::quote_argument;
 use crate::remote::depot::Depot;
-use crate::state::file::FileState;
+use crate::state::file::{FileState, Source};
 
 impl Depot<'_> {
     /// Returns whether a version can lack its content. It sends one request for a command.
@@ -26,7 +26,7 @@ impl Depot<'_> {
 
     /// Like `is_content_lost`, if the version is a head. Saving a superseded one again would compete with
     /// its successors.
-    pub(crate) async fn is_head_content_lost(&self, version: &VersionReference) -> Result<bool> {
+    pub(crate) async fn is_head_content_lost(&self, version: &Source) -> Result<bool> {
         if !self.may_lack_contents().await? {
             return Ok(false);
         }
@@ -39,7 +39,7 @@ impl Depot<'_> {
     /// Refuses to replace a working file that may be the last copy of the content of its version. A
     /// successor of that may have the same content.
     pub(crate) async fn check_content(&self, file: &FileState) -> Result<()> {
-        let parent = self.prefix.create_reference(&file.path, file.base)?;
+        let parent = self.prefix.create_source(&file.path, file.base)?;
         let Some(version) = file.source.as_ref().or(parent.as_ref()) else { return Ok(()) };
         if !self.is_content_lost(&version.path, version.id).await? {
             return Ok(());

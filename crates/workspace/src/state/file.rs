@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use deltastore_client::{FileStat, Version, VersionReference};
 pub use deltastore_model::FileMode;
-use deltastore_model::{ChangeId, Content, ContentHash, StorageKey, VersionId};
+use deltastore_model::{ChangeId, Content, ContentHash, FileId, FilePath, StorageKey, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// If a restore loses the parent of a file, the latest of them that is stored replaces it.
@@ -44,18 +44,68 @@ impl FileValue {
 }
 
 /// The fields of a version that are needed to compare, download and succeed it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct Base {
     pub id: VersionId,
     pub storage_key: StorageKey,
     /// `None` for a deletion.
     pub value: Option<FileValue>,
+    /// `None` if the version came from a tag or from a state of 0.3.1. `Depot::fetch_file_id` has it.
+    pub file_id: Option<FileId>,
+}
+
+impl PartialEq for Base {
+    /// Ignores `file_id`, which follows from `id`.
+    fn eq(&self, other: &Self) -> bool {
+        (self.id, self.storage_key, self.value) == (other.id, other.storage_key, other.value)
+    }
 }
 
 impl Base {
     pub fn from_version(version: &Version) -> Self {
-        let value = FileValue::from_version(version);
-        Self { id: version.id, storage_key: version.storage_key, value }
+        let Version { id, storage_key, file_id, .. } = *version;
+        Self { id, storage_key, value: FileValue::from_version(version), file_id: Some(file_id) }
+    }
+}
+
+/// Whether a working file continues the file of its `Source`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Relation {
+    SameFile,
+    /// `cp` made it.
+    Copy,
+    /// Releases through 0.3.0 recorded `mv` and `cp` alike.
+    Unknown,
+}
+
+/// A version that a command put in a working file, other than by a sync.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub path: FilePath,
+    pub id: VersionId,
+    pub content: Content,
+    pub storage_key: StorageKey,
+    /// See `Base::file_id`.
+    pub file_id: Option<FileId>,
+    pub relation: Relation,
+}
+
+impl Source {
+    /// Returns `None` if `base` is a deletion.
+    pub fn new(path: FilePath, base: Base) -> Option<Self> {
+        let Base { id, storage_key, value, file_id } = base;
+        let (content, relation) = (value?.content, Relation::SameFile);
+        Some(Self { path, id, content, storage_key, file_id, relation })
+    }
+
+    pub fn to_reference(&self) -> VersionReference {
+        let Self { id, content, storage_key, .. } = *self;
+        VersionReference { path: self.path.clone(), id, content, storage_key }
+    }
+
+    pub fn to_base(&self, mode: FileMode) -> Base {
+        let Self { id, content, storage_key, file_id, .. } = *self;
+        Base { id, storage_key, value: Some(FileValue { content, mode }), file_id }
     }
 }
 
@@ -108,7 +158,7 @@ pub struct FileState {
     /// The heads last shown to the user, if the working file does not derive from all of them.
     pub shown_heads: Vec<Head>,
     /// The version that `mv`, `cp` or `restore` put in the working file.
-    pub source: Option<VersionReference>,
+    pub source: Option<Source>,
     /// The mode that goes with `source`, if it is not that of `base`.
     pub source_mode: Option<FileMode>,
     /// Set by `edit`.
@@ -140,6 +190,10 @@ impl FileState {
     /// Returns whether `rm` or `mv` has taken the working file away, and no command has put another there.
     pub fn is_vacated(&self) -> bool {
         self.is_removed && self.source.is_none()
+    }
+
+    pub fn has_relation(&self, relation: Relation) -> bool {
+        self.source.as_ref().is_some_and(|source| source.relation == relation)
     }
 
     /// Returns the mode of the version that the working file was written from.
@@ -188,7 +242,7 @@ impl FileState {
     pub fn record_skipped_parents(&mut self, parent_ids: &[VersionId]) {
         for &id in parent_ids {
             if self.earlier_bases.iter().all(|earlier| earlier.base.id != id) {
-                let base = Base { id, storage_key: SKIPPED_PARENT_KEY, value: None };
+                let base = Base { id, storage_key: SKIPPED_PARENT_KEY, ..Base::default() };
                 let index = self.earlier_bases.len().min(1);
                 self.earlier_bases.insert(index, EarlierBase { base, may_be_loaded: false });
             }
@@ -202,7 +256,7 @@ impl FileState {
     }
 
     pub fn has_skipped_parent(&self, id: VersionId) -> bool {
-        let skipped = Base { id, storage_key: SKIPPED_PARENT_KEY, value: None };
+        let skipped = Base { id, storage_key: SKIPPED_PARENT_KEY, ..Base::default() };
         self.earlier_bases.iter().any(|earlier| earlier.base == skipped)
     }
 

@@ -1,147 +1,166 @@
-//! Converting the states of earlier releases. The types here are their formats, so they never change.
+//! Converting the states of earlier releases.
+
+mod formats;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use deltastore_client::{Result, VersionReference};
-use deltastore_model::{Content, StorageKey, VersionId};
-use serde::Deserialize;
+use deltastore_client::Result;
+use deltastore_model::VersionId;
+use serde::de::DeserializeOwned;
 
 use crate::prefix::Prefix;
-use crate::state::file::{Base, FileMode, FileState, FileValue, Head};
+use crate::state::file::{FileState, Relation};
+use crate::state::migration::formats::{
+    BaseV4, ConcurrentDeletionsV4, FileStateV1, FileStateV4, FileValueV1, MarkedMergeV4,
+    MergeSourceV4, PendingSaveV4, ReplacementV4,
+};
+use crate::state::replacements::{self, Replacement};
 use crate::state::setting::Setting;
 use crate::state::{State, Update, setting};
 
-#[derive(Deserialize)]
-struct FileValueV1 {
-    content: Content,
-    is_executable: bool,
-}
-
-#[derive(Deserialize)]
-struct BaseV1 {
-    id: VersionId,
-    storage_key: StorageKey,
-    value: Option<FileValueV1>,
-}
-
-#[derive(Deserialize)]
-struct HeadV1 {
-    base: BaseV1,
-    path: String,
-    author: Arc<str>,
-    site: String,
-    time_us: i64,
-    message: Arc<str>,
-}
-
-#[derive(Deserialize)]
-struct FileStateV1 {
-    /// Dropped: format 1 recorded it even while a writable mapping could hide an edit.
-    _stat: Option<(u64, i64, i64, u64)>,
-    path: String,
-    base: Option<BaseV1>,
-    equal_heads: Vec<VersionId>,
-    shown_heads: Vec<HeadV1>,
-    source: Option<VersionReference>,
-    is_open: bool,
-}
-
-impl From<FileValueV1> for FileValue {
-    fn from(FileValueV1 { content, is_executable }: FileValueV1) -> Self {
-        Self { content, mode: if is_executable { FileMode::Executable } else { FileMode::Regular } }
-    }
-}
-
-impl From<BaseV1> for Base {
-    fn from(BaseV1 { id, storage_key, value }: BaseV1) -> Self {
-        Self { id, storage_key, value: value.map(Into::into) }
-    }
-}
-
-impl From<HeadV1> for Head {
-    fn from(HeadV1 { base, path, author, site, time_us, message }: HeadV1) -> Self {
-        Self { base: base.into(), path, author, site, time_us, message, ..Self::default() }
-    }
-}
-
-impl From<FileStateV1> for FileState {
-    fn from(file: FileStateV1) -> Self {
-        Self {
-            path: file.path,
-            base: file.base.map(Into::into),
-            equal_heads: file.equal_heads,
-            shown_heads: file.shown_heads.into_iter().map(Into::into).collect(),
-            source: file.source,
-            is_open: file.is_open,
-            ..Self::default()
-        }
-    }
-}
-
-/// Returns the records of `old`, which has format 1, in the current format. The feed cursor is
-/// dropped, so that the next sync lists all versions and finds those that are symbolic links.
-pub fn convert_state(old: &State) -> Result<Update> {
-    let mut update = Update::default();
-    for index in old.find_range("") {
-        let (_, _, file): (bool, bool, FileStateV1) =
-            old.decode_value(old.table.get_value(index))?;
-        update.put_file(old.get_key(index), &file.into());
-    }
-    // These have the same encoding in both formats.
-    for key in [setting::PREFIX.key, setting::PENDING_SAVE.key] {
-        update.0.put_value(key, old.table.find_value(key).unwrap_or_default());
-    }
-    let writes: Option<Vec<(String, FileStateV1, Option<FileValueV1>)>> =
-        old.get_setting(Setting::new(setting::PENDING_WRITES.key))?;
-    if let Some(writes) = writes {
-        let writes: Vec<_> = writes
-            .into_iter()
-            .map(|(key, file, value)| (key, FileState::from(file), value.map(FileValue::from)))
-            .collect();
-        update.put_setting(setting::PENDING_WRITES, &writes);
-    }
-    Ok(update)
-}
-
-/// By key, the parent of a working file that equals it and undoes a lost version, and an unused flag.
-const LOST_UNDOS: Setting<BTreeMap<String, (VersionId, bool)>> = Setting::new("\0lost_undos");
-
-/// Makes each pending lost undo of 0.3.1 a copy of its parent, which is unsaved work.
-pub fn convert_lost_undos(state: &mut State) -> Result<()> {
-    let Some(undos) = state.get_setting(LOST_UNDOS)? else { return Ok(()) };
-    let prefix = Prefix::parse(&state.get_or_default(setting::PREFIX)?)?;
-    let mut update = Update::default();
-    for (key, (parent_id, _)) in undos {
-        let file = state.find_file(&key, &key)?;
-        if file.get_base_id() == Some(parent_id) && file.source.is_none() && !file.is_removed {
-            let source = prefix.create_reference(&file.path, file.base)?;
-            update.put_file(&key, &FileState { source, source_mode: None, ..file });
-        }
-    }
-    update.remove_setting(LOST_UNDOS);
-    state.commit_update(update)
-}
+/// The records that the current format lacks.
+const COPY_SOURCES: &str = "\0copy_sources";
+const HAS_UNRECORDED_COPIES: &str = "\0has_unrecorded_copies";
+const LOST_UNDOS: &str = "\0lost_undos";
+const RENAME_ORIGINS: &str = "\0rename_origins";
 
 /// The version that a saved rename created, and the versions of the old paths that an editor may hold.
-type RenameOrigin = (VersionId, Vec<(String, Base)>);
-/// By the key of the new path.
-const RENAME_ORIGINS: Setting<BTreeMap<String, RenameOrigin>> = Setting::new("\0rename_origins");
+type RenameOrigin = (VersionId, Vec<(String, BaseV4)>);
 
-/// Adds the versions from before each saved rename of 0.3.1 to the record of its file.
-pub fn convert_rename_origins(state: &mut State) -> Result<()> {
-    let Some(origins) = state.get_setting(RENAME_ORIGINS)? else { return Ok(()) };
-    let mut update = Update::default();
-    for (key, (renamed_id, loaded_bases)) in origins {
-        let file = state.find_file(&key, &key)?;
-        if file.base.into_iter().chain(file.list_loaded_bases()).any(|base| base.id == renamed_id) {
-            let mut record = state.get_replacement(&key, &file)?;
-            record.versions.extend(loaded_bases);
-            update.put_replacement(&key, &record);
+/// Returns the records of `old`, which has a format from 1 to 4, in the current format.
+pub fn convert_state(old: &State) -> Result<Update> {
+    let mut migration = Migration::new(old)?;
+    migration.convert_settings()?;
+    migration.convert_files()?;
+    Ok(migration.update)
+}
+
+struct Migration<'a> {
+    old: &'a State,
+    update: Update,
+    /// By key, the source of each unsaved file that `cp` made. Releases through 0.3.0 have no such list.
+    copy_sources: Option<BTreeMap<String, VersionId>>,
+}
+
+impl<'a> Migration<'a> {
+    fn new(old: &'a State) -> Result<Self> {
+        let mut migration = Self { old, update: Update::default(), copy_sources: None };
+        if old.has_setting(setting::ROOT) && old.table.find_value(HAS_UNRECORDED_COPIES).is_none() {
+            migration.copy_sources = Some(migration.read_map(COPY_SOURCES)?);
         }
+        Ok(migration)
     }
-    update.remove_setting(RENAME_ORIGINS);
-    state.commit_update(update)
+
+    fn read_value<T: DeserializeOwned>(&self, key: &'static str) -> Result<Option<T>> {
+        self.old.get_setting(Setting::new(key))
+    }
+
+    fn read_map<T: DeserializeOwned>(&self, key: &'static str) -> Result<BTreeMap<String, T>> {
+        Ok(self.read_value(key)?.unwrap_or_default())
+    }
+
+    /// Converts a setting whose values had the type `Old`. An empty one stays present.
+    fn convert_map<Old: DeserializeOwned + Into<T>, T: serde::Serialize>(
+        &mut self,
+        setting: Setting<BTreeMap<String, T>>,
+    ) -> Result<()> {
+        if let Some(values) = self.read_value::<BTreeMap<String, Old>>(setting.key)? {
+            let values = values.into_iter().map(|(key, value)| (key, value.into()));
+            self.update.put_setting(setting, &values.collect());
+        }
+        Ok(())
+    }
+
+    fn convert_settings(&mut self) -> Result<()> {
+        let (table, is_first_format) = (&self.old.table, self.old.table.get_format() == 1);
+        for index in table.find_range("\0") {
+            let key = self.old.get_key(index);
+            if let Some(file_key) = key.strip_prefix(replacements::KEY_PREFIX) {
+                let record: ReplacementV4 = self.old.decode_value(table.get_value(index))?;
+                self.update.put_replacement(file_key, &record.into());
+            } else if [COPY_SOURCES, HAS_UNRECORDED_COPIES, LOST_UNDOS, RENAME_ORIGINS]
+                .contains(&key)
+            {
+                continue;
+            } else if !is_first_format || key == setting::PREFIX.key {
+                // Without the feed cursor of format 1, the next sync finds the symbolic links.
+                self.update.0.put_value(key, table.get_value(index));
+            }
+        }
+        self.convert_map::<MarkedMergeV4, _>(setting::CONFLICT_MARKERS)?;
+        self.convert_map::<MergeSourceV4, _>(setting::MERGE_SOURCES)?;
+        self.convert_map::<ConcurrentDeletionsV4, _>(setting::CONCURRENT_DELETIONS)?;
+        if let Some(save) = self.read_value::<PendingSaveV4>(setting::PENDING_SAVE.key)? {
+            self.update.put_setting(setting::PENDING_SAVE, &save.into());
+        }
+        let writes = match is_first_format {
+            true => {
+                let convert = |(key, file, value): (_, FileStateV1, Option<FileValueV1>)| {
+                    (key, FileStateV4::from(file), value.map(Into::into))
+                };
+                let writes = self.read_value::<Vec<_>>(setting::PENDING_WRITES.key)?;
+                writes.map(|writes| Vec::from_iter(writes.into_iter().map(convert)))
+            }
+            false => self.read_value(setting::PENDING_WRITES.key)?,
+        };
+        if let Some(writes) = writes {
+            let convert = |(key, file, value): (String, _, _)| {
+                let file = self.convert_file(&key, file);
+                (key, file, value)
+            };
+            let writes = writes.into_iter().map(convert).collect();
+            self.update.put_setting(setting::PENDING_WRITES, &writes);
+        }
+        Ok(())
+    }
+
+    fn convert_file(&self, key: &str, file: FileStateV4) -> FileState {
+        let mut file = FileState::from(file);
+        if let Some(source) = &mut file.source {
+            source.relation = match &self.copy_sources {
+                None => Relation::Unknown,
+                Some(ids) if ids.get(key) == Some(&source.id) => Relation::Copy,
+                Some(_) => Relation::SameFile,
+            };
+        }
+        file
+    }
+
+    fn convert_files(&mut self) -> Result<()> {
+        let old = self.old;
+        let prefix = Prefix::parse(&old.get_or_default(setting::PREFIX)?)?;
+        let lost_undos = self.read_map::<(VersionId, bool)>(LOST_UNDOS)?;
+        let mut rename_origins = self.read_map::<RenameOrigin>(RENAME_ORIGINS)?;
+        for index in old.find_range("") {
+            let (key, bytes) = (old.get_key(index), old.table.get_value(index));
+            let file = match old.table.get_format() {
+                1 => old.decode_value::<(bool, bool, FileStateV1)>(bytes)?.2.into(),
+                _ => old.decode_value::<(bool, bool, FileStateV4)>(bytes)?.2,
+            };
+            let mut file = self.convert_file(key, file);
+            // A working file that equals its parent and undoes a lost version is a copy of that parent.
+            if lost_undos.get(key).is_some_and(|(id, _)| file.get_base_id() == Some(*id))
+                && file.source.is_none()
+                && !file.is_removed
+            {
+                (file.source, file.source_mode) =
+                    (prefix.create_source(&file.path, file.base)?, None);
+            }
+            if let Some((renamed_id, loaded_bases)) = rename_origins.remove(key)
+                && file.base.into_iter().chain(file.list_loaded_bases()).any(|b| b.id == renamed_id)
+            {
+                let bytes = old.table.find_value(&[replacements::KEY_PREFIX, key].concat());
+                let mut record = match bytes {
+                    Some(bytes) => old.decode_value::<ReplacementV4>(bytes)?.into(),
+                    None => Replacement::from_file(&file),
+                };
+                record.versions.extend(loaded_bases.into_iter().map(|(path, b)| (path, b.into())));
+                self.update.put_replacement(key, &record);
+            }
+            self.update.put_file(key, &file);
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
@@ -149,8 +168,7 @@ mod tests {
     use std::fs;
     use std::path::Path;
 
-    use super::*;
-    use crate::{STATE_DIRECTORY, Selection, Workspace};
+    use crate::{FileMode, STATE_DIRECTORY, Selection, Workspace};
 
     /// Written by version 0.1.0, whose `save` of `edited` and `sync` of `synced` were both killed.
     const STATE: &[u8] = include_bytes!("format-1.state");
@@ -185,7 +203,7 @@ mod tests {
         create_workspace(root.path());
         check_workspace(root.path());
         let bytes = fs::read(root.path().join(STATE_DIRECTORY).join("state")).unwrap();
-        assert_eq!(bytes[..8], *b"DSWS\x04\0\0\0");
+        assert_eq!(bytes[..8], *b"DSWS\x05\0\0\0");
         check_workspace(root.path());
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{SaveEntry, SaveRequest, Version, VersionReference};
 use deltastore_model::limits::PARENT_COUNT_MAX;
-use deltastore_model::{ContentHash, VersionId};
+use deltastore_model::{ContentHash, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::transfer::Transfer;
@@ -101,6 +101,8 @@ pub struct PendingEntry {
     /// The first parent, the source of a copy, or a new file's base: what the entry is stored against.
     pub origin: Option<VersionReference>,
     pub is_copy: bool,
+    /// It is part of the version's id, so a retry repeats it. A save of 0.3.1 has none.
+    pub recorded_origin: Option<Origin>,
     /// The version that the working file derived from when the entry was planned.
     pub base_id: Option<VersionId>,
     /// The working file. It is found again after an interruption.

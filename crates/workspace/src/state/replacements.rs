@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::state::file::{Base, FileState};
 use crate::state::{State, Update, encode_value};
 
+/// Precedes the key of the file in that of its record.
+pub const KEY_PREFIX: &str = "\0replaced/";
 /// A save may download each of them, as a delta.
 const VERSION_COUNT_MAX: usize = 4;
 /// A saved edit may be another program's, so the record of a small file lasts for this many.
@@ -27,6 +29,16 @@ pub struct Replacement {
 }
 
 impl Replacement {
+    /// Returns the record of a file that has none stored.
+    pub fn from_file(file: &FileState) -> Self {
+        let versions = file.list_loaded_bases().map(|base| (file.path.clone(), base)).collect();
+        // Releases through 0.3.1 kept the result of an unsaved command under the id of the base.
+        let written = file.earlier_bases.first().filter(|first| !first.may_be_loaded);
+        let written = written.filter(|first| Some(first.base.id) == file.get_base_id());
+        let written_content = written.and_then(|first| Some(first.base.value?.content));
+        Self { versions, written_content, ..Self::default() }
+    }
+
     pub fn add_version(&mut self, path: &str, base: Base) {
         let Some(value) = base.value else { return };
         self.versions.retain(|(_, other)| other.value.is_some_and(|v| v.content != value.content));
@@ -57,7 +69,7 @@ impl Replacement {
 }
 
 fn get_record_key(key: &str) -> String {
-    format!("\0replaced/{key}")
+    [KEY_PREFIX, key].concat()
 }
 
 impl State {
@@ -66,12 +78,7 @@ impl State {
         if let Some(bytes) = self.table.find_value(&get_record_key(key)) {
             return self.decode_value(bytes);
         }
-        let versions = file.list_loaded_bases().map(|base| (file.path.clone(), base)).collect();
-        // Releases through 0.3.1 kept the result of an unsaved command under the id of the base.
-        let written = file.earlier_bases.first().filter(|first| !first.may_be_loaded);
-        let written = written.filter(|first| Some(first.base.id) == file.get_base_id());
-        let written_content = written.and_then(|first| Some(first.base.value?.content));
-        Ok(Replacement { versions, written_content, ..Replacement::default() })
+        Ok(Replacement::from_file(file))
     }
 }
 

@@ -42,10 +42,6 @@ pub const WORKSPACE_ID: Setting<String> = Setting::new("\0workspace_id");
 pub const LOCK_HOLDER: Setting<LockHolder> = Setting::new("\0lock_holder");
 /// Present until `identify_holder` has run, if the state had locks but no `ROOT`.
 pub const HAS_UNKNOWN_HOLDER: Setting<bool> = Setting::new("\0has_unknown_holder");
-/// By key, the source of each unsaved file that `cp` made. It is no rename, even if that source is gone.
-pub const COPY_SOURCES: Setting<BTreeMap<String, VersionId>> = Setting::new("\0copy_sources");
-/// Present while an unsaved rename may be a `cp` of a release through 0.3.0, which has no `COPY_SOURCES`.
-pub const HAS_UNRECORDED_COPIES: Setting<bool> = Setting::new("\0has_unrecorded_copies");
 pub const ALIASES: Setting<Aliases> = Setting::new("\0aliases");
 pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
     Setting::new("\0obsolete_directories");

@@ -25,9 +25,9 @@ use crate::state::StateFile;
 use crate::working_copy::disk::platform::{Directory, count_hard_links};
 
 const MAGIC: &[u8; 4] = b"DSWS";
-/// The format of the values. All formats have the same frames and records. Formats 3 and 4 add
-/// settings, which earlier readers would ignore and, for example, save conflict markers.
-const FORMAT_VERSION: u32 = 4;
+/// The format of the values. All formats have the same frames and records. `migration` reads
+/// the earlier ones.
+const FORMAT_VERSION: u32 = 5;
 const FILE_HEADER_BYTES: usize = 8;
 const FRAME_HEADER_BYTES: usize = 16;
 const RECORD_HEADER_BYTES: usize = 6;

@@ -18,7 +18,7 @@ pub async fn mark_lost_contents(
 ) -> Result<Vec<String>> {
     files.retain(|(_, file)| file.source.is_none() && !file.is_removed);
     let mark_file = async |(key, file): (String, FileState)| {
-        let Some(parent) = depot.prefix.create_reference(&file.path, file.base)? else {
+        let Some(parent) = depot.prefix.create_source(&file.path, file.base)? else {
             return Ok(None);
         };
         let is_lost = depot.is_head_content_lost(&parent).await.unwrap_or(false);

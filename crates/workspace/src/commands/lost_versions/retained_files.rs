@@ -34,7 +34,7 @@ fn describe_retention<'a>(
     let Some(local) = write.local.as_ref().filter(|local| !local.is_directory()) else {
         return Ok(None);
     };
-    let parent = prefix.create_reference(&write.file.path, write.file.base)?;
+    let parent = prefix.create_source(&write.file.path, write.file.base)?;
     let mut versions = parent.into_iter().chain(write.file.source.clone());
     Ok(versions.find(|version| version.content == local.value.content).map(|version| {
         let (location, key) =

@@ -131,6 +131,7 @@ pub fn plan_kept_renames(state: &State, selection: &Selection) -> Result<Vec<Pen
                 value: None,
                 origin: None,
                 is_copy: false,
+                recorded_origin: None,
                 base_id: recorded.get_base_id(),
                 local: None,
             });

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use deltastore_client::{BaseTrial, Result, VersionReference};
+use deltastore_client::{BaseTrial, Result};
 
 use crate::commands::save::bases::get_regular_content;
 use crate::commands::transfer::{META_SUFFIX, find_guid};
@@ -14,6 +14,7 @@ use crate::plan::renames::{pair_by_name, pair_unique};
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::similarity::{Outline, find_similar_files};
+use crate::state::file::Source;
 use crate::workspace::Workspace;
 
 /// A file without a GUID is the same file only if the delta is at most this share of it.
@@ -28,10 +29,10 @@ struct Moves<'a> {
     workspace: &'a Workspace,
     depot: &'a Depot<'a>,
     unsaved: &'a [WorkingFile],
-    removed: BTreeMap<usize, VersionReference>,
+    removed: BTreeMap<usize, Source>,
     added: BTreeMap<usize, deltastore_model::Content>,
     /// The source of each new file that was moved.
-    sources: Vec<(usize, VersionReference)>,
+    sources: Vec<(usize, Source)>,
 }
 
 impl Moves<'_> {
@@ -52,7 +53,7 @@ impl Moves<'_> {
         let Ok(input) = self.workspace.files.create_upload_input(self.get_location(new)) else {
             return false;
         };
-        let (hash, base) = (self.added[&new].hash, self.removed[&old].clone());
+        let (hash, base) = (self.added[&new].hash, self.removed[&old].to_reference());
         let trial = BaseTrial { input, hash, base, base_input: None, ratio_max: DELTA_RATIO_MAX };
         self.depot.cluster.try_base(trial).await
     }
@@ -72,8 +73,8 @@ impl Moves<'_> {
         let old_metas = self.removed.iter().filter(|(index, version)| {
             !new_guids.is_empty() && is_meta(index) && version.content.size <= META_BYTES_MAX
         });
-        let fetch_guid = async |(&index, version): (&usize, &VersionReference)| {
-            let bytes = self.depot.cluster.read_bytes(version).await.ok();
+        let fetch_guid = async |(&index, version): (&usize, &Source)| {
+            let bytes = self.depot.cluster.read_bytes(&version.to_reference()).await.ok();
             Ok(bytes.and_then(|bytes| Some((index, find_guid(&bytes)?))))
         };
         let old_guids = map_concurrently(old_metas, fetch_guid).await?.into_iter().flatten();
@@ -143,7 +144,7 @@ pub async fn detect_edited_renames(
     let (mut removed, mut added) = (BTreeMap::new(), BTreeMap::new());
     for (index, working @ WorkingFile { file, local, .. }) in unsaved.iter().enumerate() {
         if local.is_none() && get_regular_content(file.get_base_value()).is_some() {
-            let version = workspace.prefix.create_reference(&file.path, file.base)?;
+            let version = workspace.prefix.create_source(&file.path, file.base)?;
             removed.extend(version.filter(|v| !moved_ids.contains(&v.id)).map(|v| (index, v)));
         } else if working.is_new() && file.source.is_none() {
             added.extend(get_regular_content(working.get_value()).map(|content| (index, content)));

@@ -147,7 +147,7 @@ fn adopt_loaded_version(
     let parent = Some(base).filter(|_| fold_path(&path) == *key);
     let is_respelled = origin.source.as_ref().is_some_and(|s| Some(s.id) == origin.get_base_id());
     (origin.base, origin.stat, origin.equal_heads) = (parent, None, Vec::new());
-    let source = workspace.prefix.create_reference(&path, Some(base))?;
+    let source = workspace.prefix.create_source(&path, Some(base))?;
     unsaved[index].file.source =
         source.filter(|_| parent.is_none() || origin_index != index || is_respelled);
     Ok([origin_index, index].map(|index| (unsaved[index].key.clone(), unsaved[index].file.clone())))
@@ -186,7 +186,7 @@ async fn complete_merges(
             {
                 let origin = origin.unwrap_or_default();
                 unsaved[index].file.source =
-                    workspace.prefix.create_reference(&origin.path, Some(origin.base))?;
+                    workspace.prefix.create_source(&origin.path, Some(origin.base))?;
                 unsaved[old_index].file.base = None;
                 let files = [old_index, index].map(|index| &unsaved[index]);
                 changed.extend(files.map(|working| (working.key.clone(), working.file.clone())));

@@ -20,7 +20,7 @@ use crate::plan::WorkingFile;
 use crate::plan::save::list_saved_renames;
 use crate::plan::text::split_marked_text;
 use crate::remote::depot::Depot;
-use crate::state::file::{Base, FileMode};
+use crate::state::file::{Base, FileMode, Source};
 use crate::state::pending::PendingEntry;
 use crate::state::replacements::Replacement;
 use crate::state::{Update, setting};
@@ -226,7 +226,9 @@ async fn find_loaded_version(
     let parent = prefix.create_reference(&origin.file.path, parent)?;
     let mut current = Vec::<VersionReference>::new();
     for version in
-        [parent, working.file.source.clone(), record.written_version].into_iter().flatten()
+        [parent, working.file.source.as_ref().map(Source::to_reference), record.written_version]
+            .into_iter()
+            .flatten()
     {
         if current.iter().all(|other| other.content != version.content) {
             current.push(version);

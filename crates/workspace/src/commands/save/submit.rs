@@ -69,7 +69,8 @@ fn create_save_entry(
     };
     let attributes = entry.value.map(|value| value.mode.to_attributes()).unwrap_or_default();
     let path = workspace.prefix.get_server_path(&entry.path)?;
-    Ok(SaveEntry { path, parents: entry.get_parents(0).to_vec(), attributes, source, origin: None })
+    let (parents, origin) = (entry.get_parents(0).to_vec(), entry.recorded_origin);
+    Ok(SaveEntry { path, parents, attributes, source, origin })
 }
 
 /// Returns the key and the last grant of each lock that `save` can end itself. That spares the

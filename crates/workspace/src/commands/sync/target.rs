@@ -429,7 +429,7 @@ fn convert_tag(
     for entry in reply.entries {
         let value = Some(FileValue::new(entry.hash, entry.size, &entry.attributes));
         let head = Head {
-            base: Base { id: entry.id, storage_key: entry.storage_key, value },
+            base: Base { id: entry.id, storage_key: entry.storage_key, value, file_id: None },
             path: workspace_prefix.get_relative_path(&entry.path).into(),
             author: tag.author.clone(),
             site: tag.site.to_string(),

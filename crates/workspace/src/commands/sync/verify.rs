@@ -51,7 +51,7 @@ fn commit_lost_files(workspace: &mut Workspace, mut files: Vec<(String, FileStat
             && working_value.is_some()
             && working_value == file.get_base_value()
         {
-            file.source = workspace.prefix.create_reference(&file.path, file.base)?;
+            file.source = workspace.prefix.create_source(&file.path, file.base)?;
         }
     }
     workspace.state.change_setting(&mut update, setting::LOST_EDIT_PARENTS, |p| p.extend(ids))?;
