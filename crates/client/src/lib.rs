@@ -56,5 +56,5 @@ pub use source::stat::get_unread_time;
 pub use source::stat::{FileStat, TIMESTAMP_RESOLUTION};
 pub use text::{TEXT_BYTES_MAX, is_text};
 pub use transport::encode_url_text;
-pub use trees::Revision;
+pub use trees::{DirectoryListing, Revision, Tree, TreeSelector};
 pub use upload::{BaseTrial, DeltaCache};

@@ -23,6 +23,8 @@ struct State {
     durable: BTreeSet<ContentId>,
     /// `durable` in order of arrival.
     durable_order: Vec<ContentId>,
+    /// How often `requested` has changed.
+    request_change_count: u64,
 }
 
 #[derive(Default)]
@@ -46,6 +48,12 @@ impl PurgedContents {
     pub fn list_all(&self) -> BTreeSet<ContentId> {
         let State { requested, durable, .. } = &*self.state.read();
         durable | requested
+    }
+
+    /// Returns a value that rises whenever a result of `contains` changes.
+    pub fn get_generation(&self) -> u64 {
+        let state = self.state.read();
+        state.request_change_count + state.durable_order.len() as u64
     }
 
     pub fn get_count(&self) -> usize {
@@ -80,7 +88,10 @@ impl PurgedContents {
 
     /// Completes a read of all records.
     pub fn set_requested(&self, ids: BTreeSet<ContentId>) {
-        self.state.write().requested = ids;
+        let mut state = self.state.write();
+        state.request_change_count += u64::from(state.requested != ids);
+        state.requested = ids;
+        drop(state);
         self.is_loaded.send_replace(true);
     }
 

@@ -50,6 +50,19 @@ impl Request for CompareTrees {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindSharedNumber(pub String, pub ChangeNumber);
+
+impl Request for FindSharedNumber {
+    type Handler = Trees;
+    type Reply = ChangeNumber;
+
+    async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
+        let find = move |catalog: &Catalog| catalog.find_shared_number(&self.0, self.1);
+        trees.catalog.run_job(false, find).await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SearchChanges(pub ChangeFilter);
 
 impl Request for SearchChanges {

@@ -22,6 +22,7 @@ mod path_set;
 mod shelf;
 #[cfg(test)]
 mod stored_ids;
+mod tree_page;
 
 pub use attributes::Attributes;
 pub use branch::{Branch, BranchMerge, SourceTree};
@@ -55,3 +56,7 @@ pub use path::{FilePath, PathPrefix, fold_path};
 pub use path_range::PathRange;
 pub use path_set::PathSet;
 pub use shelf::ShelfTarget;
+pub use tree_page::{
+    TREE_PAGE_CONTENT_TYPE, TreePageHeader, decode_tree_page, decode_tree_page_header,
+    encode_tree_page,
+};

@@ -19,6 +19,11 @@ impl PathRange {
         Self::new(folded_prefix, u8::MAX)
     }
 
+    /// Returns the paths from `folded_path` on.
+    pub fn starting_at(folded_path: &str) -> Self {
+        Self { start: folded_path.into(), ..Self::for_prefix("") }
+    }
+
     /// Returns the paths that start with the whole segments of `folded_prefix`: for `a/b`, that
     /// file and those under `a/b/`, but not `a/bc`.
     pub fn for_segments(folded_prefix: &str) -> Vec<Self> {

@@ -44,6 +44,18 @@ impl PathSet {
         self.get_ranges_from(path).first().is_some_and(|range| *range.start <= *path)
     }
 
+    /// Returns the paths with `folded_prefix` that are not in this set.
+    pub fn invert_within(&self, folded_prefix: &str) -> Self {
+        let bounds = PathRange::for_prefix(folded_prefix);
+        let ranges = self.intersect_range(&bounds);
+        let starts = [&bounds.start].into_iter().chain(ranges.iter().map(|range| &range.end));
+        let ends = ranges.iter().map(|range| &range.start).chain([&bounds.end]);
+        let gaps = starts.zip(ends).filter(|(start, end)| start < end);
+        Self(
+            gaps.map(|(start, end)| PathRange { start: start.clone(), end: end.clone() }).collect(),
+        )
+    }
+
     /// Returns the parts of `bounds` that are in this set, in ascending order.
     pub fn intersect_range(&self, bounds: &PathRange) -> Vec<PathRange> {
         let ranges = self.get_ranges_from(&bounds.start).iter();
@@ -65,5 +77,8 @@ mod tests {
         assert_eq!(selected_paths, ["b", "b/a", "d/e/a", "d/z"]);
         assert_eq!(set.intersect_range(&PathRange::for_prefix("b")), PathRange::for_segments("b"));
         assert_eq!(set.intersect_range(&PathRange::for_prefix("c")), []);
+        let inverse = set.invert_within("b");
+        assert!(paths.into_iter().filter(|path| inverse.contains(path)).eq(["b.txt", "bc"]));
+        assert_eq!(set.invert_within("d/").get_ranges(), []);
     }
 }

@@ -71,6 +71,8 @@ pub struct Limits {
     /// One node of each site holds all of a storage key. Once a key has this many stored bytes, no
     /// new file is stored against its contents.
     pub storage_key_bytes_max: u64,
+    /// The memory of the cached pages of trees. The nodes of a site cache different pages.
+    pub tree_cache_bytes: usize,
 }
 
 impl Limits {
@@ -94,6 +96,7 @@ impl Default for Limits {
             upload_idle_timeout_s: 3600,
             revocation_interval_ms: 5000,
             storage_key_bytes_max: 16 << 30,
+            tree_cache_bytes: 512 << 20,
         }
     }
 }

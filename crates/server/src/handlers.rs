@@ -22,5 +22,6 @@ pub mod tag_creation;
 pub mod tags;
 pub mod tickets;
 pub mod tokens;
+pub mod tree_pages;
 pub mod trees;
 pub mod uploads;

@@ -11,6 +11,7 @@ mod http;
 mod listener;
 mod metrics;
 mod openapi;
+mod page_cache;
 pub mod provision;
 mod purged_imports;
 mod routes;

@@ -106,6 +106,7 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
             "Memory reserved by requests",
             admission.get_reserved_bytes() as u64,
         ),
+        ("tree_cache_bytes", "Cached pages of trees", service.page_cache.get_used_bytes()),
         ("uploads", "Resumable uploads", service.uploads.get_count() as u64),
     ] {
         registry.register(name, help, ConstGauge::new(value as i64));
@@ -178,6 +179,8 @@ pub async fn get_metrics(call: &mut Call) -> HandlerResult {
     registry.register("certificate_expiry_timestamp_seconds", help, expiry.clone());
     let help = "Save requests that failed through no fault of the client";
     registry.register("refused_saves", help, service.metrics.refused_saves.clone());
+    let help = "Pages of trees that were not cached";
+    registry.register("built_tree_pages", help, service.page_cache.build_count.clone());
     let sites = Family::<Labels, Gauge>::default();
     for (site, is_reachable) in service.node.probe_sites().await {
         sites.get_or_create(&vec![("peer_site", site.to_string())]).set(is_reachable.into());

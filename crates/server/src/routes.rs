@@ -12,7 +12,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
     administration, backups, batches, changes, claims, downloads, listings, locks, patterns, polls,
-    purges, reads, saves, tag_creation, tags, tickets, tokens, trees, uploads,
+    purges, reads, saves, tag_creation, tags, tickets, tokens, tree_pages, trees, uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -66,6 +66,7 @@ fn describe_frames<T: JsonSchema>() -> Payload {
 }
 
 const BINARY: Payload = Payload::Media(BINARY_CONTENT_TYPE);
+const TREE_PAGE: Payload = Payload::Media(deltastore_model::TREE_PAGE_CONTENT_TYPE);
 
 pub struct Route {
     pub method: Method,
@@ -234,6 +235,18 @@ fn list_history_routes() -> Vec<Route> {
             .with_summary("List the readable files of the tree at a change number")
             .with_query::<TreeQuery>()
             .with_reply(describe_json::<TreeReply>()),
+        route!(GET "/v1/tree/base", Read, tree_pages::get_tree_base)
+            .with_summary("Get the numbered tree from which the heads or a tag differ")
+            .with_query::<TreeBaseQuery>()
+            .with_reply(describe_json::<TreeBaseReply>()),
+        route!(GET "/v1/tree/pages", Read, tree_pages::get_tree_page)
+            .with_summary("Read a compact page of a tree, a directory or a difference")
+            .with_query::<TreePageQuery>()
+            .with_reply(TREE_PAGE),
+        route!(POST "/v1/tree/files", Read, tree_pages::get_tree_files)
+            .with_summary("Read the heads of given files at a change number, as a compact page")
+            .with_request(describe_json::<TreeFilesRequest>())
+            .with_reply(TREE_PAGE),
         route!(GET "/v1/diff", Read, trees::compare_trees)
             .with_summary("List the readable files that differ between two numbers or tags")
             .with_query::<DiffQuery>()

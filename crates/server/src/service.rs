@@ -21,6 +21,7 @@ use crate::handlers::reads::ChainVerdicts;
 use crate::handlers::tickets::take_ticket;
 use crate::http::*;
 use crate::metrics::Metrics;
+use crate::page_cache::PageCache;
 use crate::purged_imports::PurgedImports;
 use crate::routes::{Access, Handler, Payload, Route, find_route, refuse_request};
 use crate::tags::VerifiedTags;
@@ -43,6 +44,7 @@ pub struct Service {
     pub metrics: Metrics,
     pub chain_verdicts: ChainVerdicts,
     pub verified_tags: VerifiedTags,
+    pub page_cache: PageCache,
     pub purged_imports: PurgedImports,
 }
 
@@ -133,6 +135,7 @@ impl Service {
             admission: Admission::new(&limits),
             chain_verdicts: ChainVerdicts::default(),
             verified_tags: VerifiedTags::default(),
+            page_cache: PageCache::new(limits.tree_cache_bytes),
             purged_imports: PurgedImports::default(),
             uploads: Uploads::new(&limits),
             metrics: Metrics::new(),

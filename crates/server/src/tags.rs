@@ -9,7 +9,7 @@ mod verification;
 mod visibility;
 
 pub use expansion::ConflictPolicy;
-pub use manifest::{BaseTree, Manifest, ManifestLine, ManifestWriter, TagHasher};
+pub use manifest::{BaseTree, Manifest, ManifestLine, ManifestWriter, TagHasher, read_lines_from};
 pub use outcomes::OutcomeRecord;
 pub use owner::{StoredTag, TagAttributes, TagName, find_first_root};
 pub use verification::VerifiedTags;

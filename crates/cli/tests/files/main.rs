@@ -11,6 +11,7 @@ mod login;
 mod networks;
 mod polls;
 mod transfers;
+mod trees;
 
 use std::process::Command;
 

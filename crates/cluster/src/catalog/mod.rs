@@ -4,6 +4,7 @@ mod copies;
 mod cursor;
 mod deferred_repair;
 mod feed;
+mod feed_start;
 mod hash_search;
 mod heads;
 mod listing;
@@ -17,6 +18,7 @@ mod system_records;
 
 pub(crate) use copies::ListCopies;
 pub(crate) use feed::ListChanges;
+pub(crate) use feed_start::FindFeedStart;
 pub(crate) use hash_search::SearchHashes;
 pub(crate) use heads::{GetHeads, GetLog};
 pub(crate) use listing::ListFiles;

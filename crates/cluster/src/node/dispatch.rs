@@ -11,8 +11,8 @@ use super::Node;
 use crate::announcement::{AnnounceRecords, ListRecordPaths};
 use crate::audit::RunPass;
 use crate::catalog::{
-    ExportLog, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListCopies, ListFiles,
-    RepairFrom, SearchHashes,
+    ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListCopies,
+    ListFiles, RepairFrom, SearchHashes,
 };
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
@@ -40,8 +40,8 @@ use crate::save::{AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, St
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
-    CompareTrees, FindChangesById, GetUnlistedTime, HasUnnumbered, ListChangeVersions,
-    SearchChanges, SelectNumbered,
+    CompareTrees, FindChangesById, FindSharedNumber, GetUnlistedTime, HasUnnumbered,
+    ListChangeVersions, SearchChanges, SelectNumbered,
 };
 
 macro_rules! define_request_kinds {
@@ -143,6 +143,8 @@ define_request_kinds! {
     103 => RunRestoreAction at restorer,
     104 => RestoreContent at restorer,
     109 => ListRecordPaths at announcer,
+    130 => FindFeedStart at catalog_reader,
+    131 => FindSharedNumber at trees,
 }
 
 fn serve_request<R: Request>(

@@ -16,7 +16,8 @@ use super::Node;
 use crate::api::{FeedPage, ListPage, ListRequest};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 use crate::trees::{
-    CompareTrees, GetUnlistedTime, ListChangeVersions, SearchChanges, SelectNumbered,
+    CompareTrees, FindSharedNumber, GetUnlistedTime, ListChangeVersions, SearchChanges,
+    SelectNumbered,
 };
 
 impl Node {
@@ -56,6 +57,29 @@ impl Node {
             self.trees.call_replica(&depot, number, CompareTrees(query)).await?;
         run_until(deadline, self.catalog_reader.restore_comparison(&mut page, &omitted)).await?;
         Ok(page)
+    }
+
+    /// Returns the number up to `number` whose pages the listings of that tree share, or 0.
+    pub async fn find_shared_number(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+    ) -> Result<ChangeNumber> {
+        let request = FindSharedNumber(depot.into(), number);
+        self.trees.call_replica(depot, NumberQuery::Number(number), request).await
+    }
+
+    /// Returns a recent number, and a cursor from which the feed of `prefix`, which names one depot,
+    /// has every file whose heads are not those of that tree. It asks no other site.
+    pub async fn find_feed_start(&self, prefix: &PathPrefix) -> Result<(NumberedChange, String)> {
+        // Any quorum that a later request for a page asks then includes a replica with the number.
+        let last = self.find_quorum_number(prefix.get_depot().unwrap_or_default()).await?;
+        self.catalog_reader.find_feed_start(prefix, last.number).await
+    }
+
+    /// Returns a value that changes whenever a result of `is_purged` does.
+    pub fn get_purge_generation(&self) -> u64 {
+        self.purged.get_generation()
     }
 
     pub async fn search_changes(&self, filter: ChangeFilter) -> Result<ChangePage> {

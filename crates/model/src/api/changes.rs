@@ -107,6 +107,12 @@ pub struct DepotPosition {
     pub digest: String,
 }
 
+impl From<crate::NumberedChange> for DepotPosition {
+    fn from(change: crate::NumberedChange) -> Self {
+        Self { number: change.number, digest: change.digest.to_string() }
+    }
+}
+
 /// The query of `GET /v1/closed-time`, which needs the import right and changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{VersionDocument, VersionReference, convert_time};
+use super::{DepotPosition, FeedReply, TagReply, VersionDocument, VersionReference, convert_time};
 use crate::{
     ChangeId, ContentHash, FileId, FilePath, Name, Origin, StorageKey, Version, VersionId,
 };
@@ -60,6 +60,14 @@ impl From<&Version> for SharedFields {
             time: convert_time(version.get_time_us()),
             forced: version.stamp.is_forced,
         }
+    }
+}
+
+impl From<&VersionDocument> for SharedFields {
+    fn from(version: &VersionDocument) -> Self {
+        let VersionDocument { author, message, site, time, forced, .. } = version;
+        let (author, message, site) = (author.clone(), message.clone(), site.clone());
+        Self { author, message, site, time: *time, forced: *forced }
     }
 }
 
@@ -157,4 +165,53 @@ pub struct DiffReply {
     pub files: Vec<FileDifference<TreeVersion>>,
     pub changes: ChangeTable,
     pub next_cursor: Option<String>,
+}
+
+/// The query of `GET /v1/tree/base`, for the tree at `number`, that of `tag`, or else the heads.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TreeBaseQuery {
+    pub prefix: String,
+    pub number: Option<u64>,
+    pub tag: Option<String>,
+}
+
+/// The reply of `GET /v1/tree/base`: a numbered tree, and where to find the files that differ from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct TreeBaseReply {
+    pub position: DepotPosition,
+    /// For the heads, the first page of a feed that has those files.
+    pub feed: Option<FeedReply>,
+    /// For a tag, without `entries` and `hidden_count`. `GET /v1/tree/pages?tag=` has those files.
+    pub tag: Option<TagReply>,
+    /// Whether the token's rights hide a file of the tag under `prefix`, or else a part of `prefix`.
+    pub is_partial: bool,
+}
+
+/// The query of `GET /v1/tree/pages`, whose reply is a binary page of readable files under `prefix`.
+/// Any node serves it from its cache, and the cursor never expires.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct TreePageQuery {
+    pub prefix: String,
+    /// Selects the files of this tree, deleted or not, in order of their folded paths.
+    pub number: u64,
+    /// Selects only the files whose heads are others at this number, in no particular order.
+    pub from: Option<u64>,
+    /// Selects only the files with content in the directory `prefix`, and the first such file of each
+    /// subdirectory.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub shallow: bool,
+    /// In place of `number`, selects the files in which this tag differs from its base.
+    pub tag: Option<String>,
+    pub cursor: Option<String>,
+}
+
+/// The body of `POST /v1/tree/files`. The reply is a binary page with the first of `paths`, which
+/// are readable and in one depot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TreeFilesRequest {
+    pub number: u64,
+    pub paths: Vec<String>,
 }

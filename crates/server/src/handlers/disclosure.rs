@@ -54,6 +54,11 @@ impl Viewer {
         (masked, is_purged)
     }
 
+    /// Returns a value that is equal for viewers that describe every version alike.
+    pub fn get_disclosure_key(&self) -> impl serde::Serialize + use<> {
+        (self.is_unrestricted, self.service.node.get_purge_generation())
+    }
+
     pub fn mark_version(&self, version: &mut VersionDocument) {
         let source = version.copied_from.as_ref().filter(|_| !self.is_unrestricted);
         let source = source.and_then(|source| FilePath::parse(&source.path).ok());

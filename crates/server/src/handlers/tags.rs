@@ -75,9 +75,10 @@ impl ReplyWriter {
 /// Returns the tag that `manifest` or else the log selects, and the name's other manifests.
 async fn select_tag(
     call: &Call,
+    name: &str,
     manifest: Option<ContentHash>,
 ) -> Result<(StoredTag, Vec<ContentHash>)> {
-    let (node, name) = (&call.service.node, TagName::parse(&call.get_parameter()?)?);
+    let (node, name) = (&call.service.node, TagName::parse(name)?);
     let mut candidates = name.list_candidates(node).await?;
     let owner = name.select_owner(node, &candidates).await?;
     // The others were refused, so they are no tags.
@@ -107,14 +108,14 @@ async fn select_visible(call: &Call, tags: Vec<StoredTag>) -> Result<Vec<StoredT
     checked.try_filter_map(|tag| std::future::ready(Ok(tag))).try_collect().await
 }
 
-pub async fn get_tag(call: &mut Call) -> HandlerResult {
-    let query: TagQuery = call.parse_query()?;
-    let prefix = PathPrefix::parse(&query.prefix)?;
-    // Otherwise `hidden_count` would tell the names of hidden files.
-    call.principal.narrow_prefix(&prefix)?;
-    let (stored, other_manifests) = select_tag(call, query.manifest).await?;
-    let viewer = Viewer::new(call);
-    let (node, tag) = (&call.service.node, viewer.describe_tag(&stored));
+/// Opens the verified tag that `select_tag` returns, with its reply but for the entries.
+pub async fn open_tag(
+    call: &mut Call,
+    name: &str,
+    manifest_hash: Option<ContentHash>,
+) -> Result<(Manifest, TagReply)> {
+    let (stored, other_manifests) = select_tag(call, name, manifest_hash).await?;
+    let (node, tag) = (&call.service.node, Viewer::new(call).describe_tag(&stored));
     let line_count = (tag.entry_count + tag.difference_count) as usize;
     call.permit.reserve_memory((line_count * ENTRY_MEMORY_BYTES).min(TAG_MEMORY_BYTES))?;
     call.service.verified_tags.verify_tag(node, &stored).await?;
@@ -122,6 +123,19 @@ pub async fn get_tag(call: &mut Call) -> HandlerResult {
     let is_visible = |included: &&PathPrefix| call.principal.narrow_prefix(included).is_ok();
     let includes = manifest.base.includes.iter().filter(is_visible);
     let includes = includes.map(|included| included.as_str().into()).collect();
+    Ok((
+        manifest,
+        TagReply { entries: Vec::new(), tag, hidden_count: 0, includes, other_manifests },
+    ))
+}
+
+pub async fn get_tag(call: &mut Call) -> HandlerResult {
+    let query: TagQuery = call.parse_query()?;
+    let (prefix, name) = (PathPrefix::parse(&query.prefix)?, call.get_parameter()?.into_owned());
+    // Otherwise `hidden_count` would tell the names of hidden files.
+    call.principal.narrow_prefix(&prefix)?;
+    let (manifest, envelope) = open_tag(call, &name, query.manifest).await?;
+    let (node, viewer) = (&call.service.node, Viewer::new(call));
     let entries = manifest.expand(node, prefix, ConflictPolicy::TakeNewest);
     let mark_entry = move |entry: TagEntry| {
         let (storage_key, purged) =
@@ -129,8 +143,6 @@ pub async fn get_tag(call: &mut Call) -> HandlerResult {
         TagEntry { storage_key, purged, ..entry }
     };
     let entries = entries.map_ok(mark_entry).boxed();
-    let envelope =
-        TagReply { entries: Vec::new(), tag, hidden_count: 0, includes, other_manifests };
     ReplyWriter { entries, principal: call.principal.clone(), envelope, has_output: false }
         .into_response()
         .await

@@ -128,13 +128,7 @@ impl Side {
         let tag = TagName::parse(name)?.find_owner(&call.service.node).await?;
         tag.check_visible(&call.service.node, &call.principal).await?;
         let Manifest { base, mut lines } = Manifest::open(&call.service.node, &tag).await?;
-        if base.prefix.intersect(&scope.prefix).is_none() {
-            return Err(create_request_error(format!(
-                "tag={name:?} has prefix={:?}, which is outside prefix={:?}",
-                base.prefix.as_str(),
-                scope.prefix.as_str()
-            )));
-        }
+        base.check_overlap(name, &scope.prefix)?;
         let mut replacements = BTreeMap::new();
         while let Some(line) = lines.try_next().await? {
             let path = line.get_path().clone();

@@ -113,6 +113,13 @@ impl Manifest {
         Ok(hasher)
     }
 
+    pub async fn has_file_within(self, node: &Arc<Node>, paths: PathSet) -> Result<bool> {
+        if paths.get_ranges().is_empty() {
+            return Ok(false);
+        }
+        Ok(self.expand_within(node, paths, ConflictPolicy::TakeNewest).try_next().await?.is_some())
+    }
+
     /// Yields the tag's files under `prefix`, in order of their folded paths.
     pub fn expand(
         self,

@@ -44,6 +44,16 @@ pub struct BaseTree {
 }
 
 impl BaseTree {
+    /// Fails if the tag `name` with this base can have no file under `prefix`.
+    pub fn check_overlap(&self, name: &str, prefix: &PathPrefix) -> Result<()> {
+        self.prefix.intersect(prefix).map(drop).ok_or_else(|| {
+            let (tag_prefix, prefix) = (self.prefix.as_str(), prefix.as_str());
+            create_request_error(format!(
+                "tag={name:?} has prefix={tag_prefix:?}, which is outside prefix={prefix:?}"
+            ))
+        })
+    }
+
     pub fn to_path_set(&self) -> PathSet {
         let prefixes = self.includes.iter().chain(self.includes.is_empty().then_some(&self.prefix));
         prefixes.map(|prefix| PathRange::for_prefix(prefix.as_str())).collect()
@@ -105,6 +115,26 @@ fn split_lines(parts: BoxStream<'static, Result<Bytes>>) -> impl Stream<Item = R
         stream::iter(lines)
     };
     parts.map_ok(split_part).try_flatten()
+}
+
+/// Yields the lines of the manifest of `tag` from `offset` on, without the header, each with its offset.
+pub async fn read_lines_from(
+    node: &Arc<Node>,
+    tag: &StoredTag,
+    mut offset: u64,
+) -> Result<BoxStream<'static, Result<(u64, ManifestLine)>>> {
+    let size = tag.0.entry.content.map_or(0, |content| content.size);
+    if offset >= size {
+        return Ok(stream::empty().boxed());
+    }
+    let lines = split_lines(node.read_content(&tag.0, offset..size).await?.parts);
+    let parse_line = move |line: Bytes| {
+        let start = offset;
+        offset += line.len() as u64;
+        let line = (start > 0).then(|| ManifestLine::parse(&line).map(|line| (start, line)));
+        std::future::ready(line.transpose())
+    };
+    Ok(lines.try_filter_map(parse_line).boxed())
 }
 
 pub struct Manifest {

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use deltastore_cluster::Node;
 use deltastore_model::{ErrorCode, Result};
-use futures::TryStreamExt;
 
-use super::{ConflictPolicy, Manifest, StoredTag, TagName};
+use super::{Manifest, StoredTag, TagName};
 use crate::auth::Principal;
 
 impl StoredTag {
@@ -20,9 +19,7 @@ impl StoredTag {
         if paths.get_ranges().is_empty() {
             return Ok(false);
         }
-        let manifest = Manifest::open(node, self).await?;
-        let mut entries = manifest.expand_within(node, paths, ConflictPolicy::TakeNewest);
-        Ok(entries.try_next().await?.is_some())
+        Manifest::open(node, self).await?.has_file_within(node, paths).await
     }
 
     pub async fn check_visible(&self, node: &Arc<Node>, principal: &Principal) -> Result<()> {

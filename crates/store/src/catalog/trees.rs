@@ -1,5 +1,6 @@
 //! Queries by change number. Their answers, and their cursors, are the same on every replica.
 
+mod boundaries;
 mod changes;
 mod comparison;
 mod identified_operations;

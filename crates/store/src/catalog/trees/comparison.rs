@@ -26,6 +26,9 @@ pub enum FileSelection {
     Changed(Option<ComparisonCursor>),
     /// Like `Changed`, within the set. Other files affect neither the page nor its cursor.
     ChangedWithin(PathSet, Option<ComparisonCursor>),
+    /// Within the set, the files with content at the higher number that lie directly under the prefix,
+    /// and the first such file of each subdirectory. The lower number is 0.
+    Directory(PathSet, Option<ComparisonCursor>),
     /// These files in this order, whether they differ or not. The page may end before the last.
     Paths(Vec<FilePath>),
 }
@@ -137,7 +140,7 @@ impl Comparison<'_> {
     }
 
     fn scan_files(&mut self, first_path: &str) -> Result<Option<ComparisonCursor>> {
-        let remainder = PathRange { start: first_path.into(), ..PathRange::for_prefix("") };
+        let remainder = PathRange::starting_at(first_path);
         let low = self.rows[0].number;
         for range in self.ranges.iter().filter_map(|range| range.intersect(&remainder)) {
             let flow = self.reader.tables.scan_files(&range, |path, state| {
@@ -148,6 +151,38 @@ impl Comparison<'_> {
             })?;
             if let ControlFlow::Break(folded_path) = flow {
                 return Ok(Some(ComparisonCursor::File { folded_path }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Skips the rest of each subdirectory of the first `prefix_length` bytes once it has added a file.
+    fn scan_directory(
+        &mut self,
+        prefix_length: usize,
+        mut first_path: String,
+    ) -> Result<Option<ComparisonCursor>> {
+        for range in self.ranges {
+            while let Some(remainder) = range.intersect(&PathRange::starting_at(&first_path)) {
+                let flow = self.reader.tables.scan_files(&remainder, |path, state| {
+                    if !self.begin_step() {
+                        return Ok(ControlFlow::Break((path.into(), true)));
+                    }
+                    let heads = self.reader.find_heads(&state, &self.rows[1])?;
+                    if heads.iter().all(|loaded| loaded.head.entry.content.is_none()) {
+                        return Ok(ControlFlow::Continue(()));
+                    }
+                    self.add_file([Vec::new(), heads]);
+                    // '0' follows '/', so it bounds the paths of a directory.
+                    Ok(path[prefix_length..].find('/').map_or(ControlFlow::Continue(()), |end| {
+                        ControlFlow::Break((format!("{}0", &path[..prefix_length + end]), false))
+                    }))
+                })?;
+                let ControlFlow::Break((folded_path, is_complete)) = flow else { break };
+                if is_complete {
+                    return Ok(Some(ComparisonCursor::File { folded_path }));
+                }
+                first_path = folded_path;
             }
         }
         Ok(None)
@@ -204,10 +239,19 @@ impl Comparison<'_> {
         Ok(None)
     }
 
-    fn fill_page(&mut self, selection: &FileSelection) -> Result<()> {
-        let cursor = match selection {
+    fn fill_page(&mut self, query: &ComparisonQuery) -> Result<()> {
+        let cursor = match &query.selection {
             FileSelection::Paths(paths) => return self.compare_paths(paths),
             _ if self.rows[0].number == self.rows[1].number => return Ok(()),
+            FileSelection::Directory(_, cursor) => {
+                let first_path = match cursor {
+                    Some(ComparisonCursor::File { folded_path }) => folded_path.clone(),
+                    _ => String::new(),
+                };
+                self.page.next_cursor =
+                    self.scan_directory(query.prefix.as_str().len(), first_path)?;
+                return Ok(());
+            }
             FileSelection::Changed(cursor) | FileSelection::ChangedWithin(_, cursor) => {
                 cursor.clone().map_or_else(|| self.choose_first_cursor(), Ok)?
             }
@@ -229,7 +273,9 @@ impl Catalog {
             [from.min(to), from.max(to)].map(|number| tables.require_number_row(depot, number));
         let range = PathRange::for_prefix(query.prefix.as_str());
         let ranges = match &query.selection {
-            FileSelection::ChangedWithin(paths, _) => paths.intersect_range(&range),
+            FileSelection::ChangedWithin(paths, _) | FileSelection::Directory(paths, _) => {
+                paths.intersect_range(&range)
+            }
             _ => vec![range],
         };
         let mut comparison = Comparison {
@@ -242,7 +288,7 @@ impl Catalog {
             byte_count: 0,
             step_count: 0,
         };
-        comparison.fill_page(&query.selection)?;
+        comparison.fill_page(query)?;
         if from > to {
             comparison.page.files.iter_mut().for_each(|file| file.reverse());
         }

@@ -1,0 +1,265 @@
+//! Trees from compact pages, compared with the JSON routes that read the catalog directly.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::net::TcpStream;
+
+use deltastore_client::{
+    Client, ClientOptions, ListOptions, ListedFile, Method, SaveEntry, SaveRequest, SaveSource,
+    Tree, TreeSelector, Version,
+};
+use deltastore_model::api::{
+    Grant, PurgeRequest, TagRequest, TokenReply, TreeQuery, TreeReply, VersionReference,
+};
+use deltastore_model::{CopySource, ErrorCode, FilePath, VersionId};
+use futures::TryStreamExt;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::common::DevCluster;
+use crate::run_command;
+
+const PREFIX: &str = "game/main/";
+const DIRECTORIES: [&str; 6] = ["", "a/", "a/b/", "A.x/", "c/d/", "\u{c9}/"];
+
+type FileMap = BTreeMap<String, Vec<Version>>;
+
+struct Depot {
+    cluster: DevCluster,
+    client: Client,
+    /// The version that every other one copies.
+    source: CopySource,
+    heads: BTreeMap<String, Vec<VersionId>>,
+}
+
+impl Depot {
+    async fn start() -> Self {
+        let cluster = DevCluster::start(2, 3);
+        let client = create_client(&cluster, cluster.get_token());
+        std::fs::write(cluster.get_directory().join("input"), "content").unwrap();
+        run_command(cluster.create_command("a"), &["put", "input", "game/source"], 0);
+        let path = FilePath::parse("game/source").unwrap();
+        let source = CopySource { id: client.get_only_head(&path).await.unwrap().id, path };
+        Self { cluster, client, source, heads: BTreeMap::new() }
+    }
+
+    /// Saves each relative path as a deletion if its first flag is set, and as a concurrent version if
+    /// its second is. Returns the number of the change.
+    async fn save_files(&mut self, files: impl IntoIterator<Item = (String, [bool; 2])>) -> u64 {
+        let create_entry = |(name, [is_deletion, is_concurrent]): (String, [bool; 2])| {
+            let path = FilePath::parse(&format!("{PREFIX}{name}")).unwrap();
+            let heads = self.heads.entry(path.get_folded().into()).or_default();
+            let parents = if is_concurrent { Vec::new() } else { std::mem::take(heads) };
+            let source = match is_deletion && !parents.is_empty() {
+                true => SaveSource::Deletion,
+                false => SaveSource::Copy(self.source.clone()),
+            };
+            SaveEntry { path, parents, attributes: BTreeMap::new(), source, origin: None }
+        };
+        let entries = files.into_iter().map(create_entry).collect();
+        let (idempotency_key, message) = (String::new(), format!("edit {}", self.heads.len()));
+        let request = SaveRequest { idempotency_key, message, author: None, time: None, entries };
+        for saved in self.client.save_change(request, &Default::default()).await.unwrap() {
+            self.heads.get_mut(saved.version.path.get_folded()).unwrap().push(saved.version.id);
+        }
+        self.client.get_current_position(PREFIX).await.unwrap().number
+    }
+
+    async fn save_random_change(&mut self, random: &mut StdRng) -> u64 {
+        let draw_file = |_| {
+            let directory = DIRECTORIES.choose(random).unwrap();
+            let name = format!("{directory}{}", random.random_range(0..3));
+            (name, [random.random_bool(0.5), random.random_bool(0.1)])
+        };
+        self.save_files(BTreeMap::from_iter((0..6).map(draw_file))).await
+    }
+
+    async fn create_reader(&self, rights: &[&str]) -> Client {
+        let read = rights.iter().map(|right| format!("{PREFIX}{right}")).collect();
+        let grant = Grant { user: "reader".into(), read, ..Grant::default() };
+        let reply = self.client.call_json(Method::POST, "/v1/tokens", Some(&grant)).await;
+        let TokenReply { token, .. } = reply.unwrap();
+        create_client(&self.cluster, &token)
+    }
+}
+
+fn create_client(cluster: &DevCluster, token: &str) -> Client {
+    let urls = cluster.get_urls("a").split(',').map(String::from).collect();
+    Client::new(ClientOptions::new(urls, token.into())).unwrap()
+}
+
+fn index_files(files: Vec<ListedFile>) -> FileMap {
+    assert!(files.is_sorted_by(|left, right| left.path.get_folded() < right.path.get_folded()));
+    let index_file = |ListedFile { path, mut heads }| {
+        heads.sort_by_key(|head| head.id);
+        (path.get_folded().to_owned(), heads)
+    };
+    files.into_iter().map(index_file).collect()
+}
+
+async fn read_json_tree(client: &Client, number: u64) -> FileMap {
+    let mut query =
+        TreeQuery { prefix: PREFIX.into(), number, deleted: true, ..Default::default() };
+    let mut files = Vec::new();
+    loop {
+        let page: TreeReply = client.query_depot("/v1/tree", PREFIX, &query).await.unwrap();
+        for file in page.files {
+            let heads = file.heads.into_iter().map(|head| page.changes.join_version(head).unwrap());
+            files.push(ListedFile { path: file.path, heads: heads.collect() });
+        }
+        query.cursor = page.next_cursor;
+        if query.cursor.is_none() {
+            return index_files(files);
+        }
+    }
+}
+
+async fn read_tree(client: &Client, tree: &Tree) -> FileMap {
+    index_files(client.stream_tree(tree, PREFIX, true).try_concat().await.unwrap())
+}
+
+fn select_live(mut files: FileMap) -> FileMap {
+    files.retain(|_, heads| heads.iter().any(|head| !head.deleted));
+    files
+}
+
+/// Returns the files that a recursive listing reaches, which must meet no empty directory.
+async fn walk_tree(client: &Client, tree: &Tree) -> FileMap {
+    let (mut files, mut directories) = (FileMap::new(), vec![PREFIX.to_owned()]);
+    while let Some(directory) = directories.pop() {
+        let listing = client.list_directory(tree, &directory).await.unwrap();
+        assert!(directory == PREFIX || listing != Default::default(), "{directory}");
+        directories.extend(listing.subdirectories.iter().map(|name| format!("{directory}{name}/")));
+        files.extend(index_files(listing.files));
+    }
+    files
+}
+
+/// Returns the tree of `selector` and its files, once every way to read them agrees with the JSON routes.
+async fn check_tree(client: &Client, selector: &TreeSelector) -> (Tree, FileMap) {
+    let tree = client.open_tree(PREFIX, selector).await.unwrap();
+    let files = read_tree(client, &tree).await;
+    match selector {
+        TreeSelector::Number(number) => assert!(files == read_json_tree(client, *number).await),
+        TreeSelector::Heads => {
+            let options = ListOptions { includes_deleted: true, at: None };
+            assert!(files == index_files(client.list_files(PREFIX, &options).await.unwrap().files));
+        }
+        TreeSelector::Tag(name) => {
+            let (tag, live_files) =
+                (client.get_tag(name).await.unwrap(), select_live(files.clone()));
+            assert!(live_files.keys().eq(tag.entries.iter().map(|entry| entry.path.get_folded())));
+            for (entry, heads) in tag.entries.iter().zip(live_files.values()) {
+                assert!(heads.iter().any(|head| head.id == entry.id), "{entry:?}");
+            }
+            assert_eq!(tree.is_partial, tag.hidden_count > 0);
+        }
+    }
+    assert!(walk_tree(client, &tree).await == select_live(files.clone()), "{selector:?}");
+    (tree, files)
+}
+
+async fn check_difference(client: &Client, from: &(Tree, FileMap), to: &(Tree, FileMap)) {
+    let mut files = from.1.clone();
+    files.extend(index_files(client.list_changed_files(&from.0, &to.0, PREFIX).await.unwrap()));
+    files.retain(|_, heads| !heads.is_empty());
+    assert!(files == to.1, "from={:?} to={:?}", from.0.position, to.0.position);
+}
+
+/// Tags the tree at `number` with a third of the files of `other_files`, and without another third.
+async fn create_tag(client: &Client, name: &str, request: TagRequest, other_files: &FileMap) {
+    let mut request = TagRequest { prefix: PREFIX.into(), takes_newest: true, ..request };
+    for (index, heads) in select_live(other_files.clone()).into_values().enumerate() {
+        let head = heads.iter().find(|head| !head.deleted).unwrap();
+        let path = head.path.to_string();
+        match index % 3 {
+            0 => {
+                request.entries.get_or_insert_default().push(VersionReference { path, id: head.id })
+            }
+            1 if request.number.is_some() => request.removed.push(path),
+            _ => {}
+        }
+    }
+    client.put_tag(name, &request).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn numbers_tags_and_heads_agree_with_the_catalog_in_every_form_and_for_every_token() {
+    let (mut depot, random) = (Depot::start().await, &mut StdRng::seed_from_u64(1));
+    let mut selectors = vec![TreeSelector::Number(0), TreeSelector::Heads];
+    for _ in 0..12 {
+        selectors.push(TreeSelector::Number(depot.save_random_change(random).await));
+    }
+    let (client, other_files) = (&depot.client, read_json_tree(&depot.client, 9).await);
+    for (name, number) in [("game/early", Some(5)), ("game/late", Some(13)), ("game/list", None)] {
+        create_tag(client, name, TagRequest { number, ..Default::default() }, &other_files).await;
+        selectors.push(TreeSelector::Tag(name.into()));
+    }
+    let includes = ["a/b/", "c/"].map(|directory| format!("{PREFIX}{directory}")).into();
+    let partial_request = TagRequest { number: Some(11), includes, ..Default::default() };
+    create_tag(client, "game/partial", partial_request, &other_files).await;
+
+    for client in [client, &depot.create_reader(&["a/b", "a/1", "c/", "0"]).await] {
+        let mut trees = Vec::new();
+        for selector in &selectors {
+            trees.push(check_tree(client, selector).await);
+        }
+        for (from, to) in trees.iter().flat_map(|from| trees.iter().map(move |to| (from, to))) {
+            check_difference(client, from, to).await;
+        }
+        check_tree(client, &TreeSelector::Tag("game/partial".into())).await;
+    }
+    let error = client.open_tree(PREFIX, &TreeSelector::Number(99)).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
+}
+
+fn count_built_pages(cluster: &DevCluster) -> u64 {
+    let read_count = |name| {
+        let address = cluster.get_node(name).url.trim_start_matches("http://");
+        let (mut stream, token) = (TcpStream::connect(address).unwrap(), cluster.get_token());
+        write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+        let text = std::io::read_to_string(stream).unwrap();
+        let (_, value) = text.split_once("\ndeltastore_built_tree_pages_total ").unwrap();
+        value.lines().next().unwrap().parse::<u64>().unwrap()
+    };
+    ["a1", "a2", "a3"].map(read_count).iter().sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_a_node() {
+    let (mut depot, random) = (Depot::start().await, &mut StdRng::seed_from_u64(2));
+    let names = (0..13_000).map(|index| format!("{}{index}", DIRECTORIES[index % 6]));
+    let first_number = depot.save_files(names.map(|name| (name, [false; 2]))).await;
+    let first = check_tree(&depot.client, &TreeSelector::Number(first_number)).await;
+    let number = depot.save_random_change(random).await;
+    let client = &depot.client;
+
+    let (page_count, tree) = (count_built_pages(&depot.cluster), Tree::at_number(PREFIX, number));
+    let listings = futures::future::join_all((0..4).map(|_| read_tree(client, &tree))).await;
+    let expected = read_json_tree(client, number).await;
+    assert!(listings.iter().all(|files| *files == expected));
+    // The small change is a shared number itself with a probability of 6 in 8,192.
+    let built_count = count_built_pages(&depot.cluster) - page_count;
+    assert!([2, 4].contains(&built_count), "built_count={built_count}");
+
+    create_tag(
+        client,
+        "game/many",
+        TagRequest { number: Some(number), ..Default::default() },
+        &first.1,
+    )
+    .await;
+    let tag = check_tree(client, &TreeSelector::Tag("game/many".into())).await;
+    check_difference(client, &tag, &first).await;
+
+    let (path, versions) = (depot.source.path.to_string(), vec![depot.source.id]);
+    let purge = PurgeRequest { path, versions, hashes: Vec::new(), reason: "test".into() };
+    client.purge_contents(&purge).await.unwrap();
+    let files = read_tree(client, &first.0).await;
+    assert!(files.values().flatten().all(|head| head.purged));
+
+    depot.cluster.kill_node("a2");
+    assert!(read_tree(client, &first.0).await == files);
+    check_tree(client, &TreeSelector::Heads).await;
+}

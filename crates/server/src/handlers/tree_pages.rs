@@ -1,0 +1,241 @@
+//! Trees as compact pages, which any node serves from its cache; see `docs/contributor/trees.md`.
+
+use bytes::Bytes;
+use deltastore_model::api::*;
+use deltastore_model::{
+    ChangeNumber, FilePath, NumberQuery, PathPrefix, Result, TREE_PAGE_CONTENT_TYPE,
+    TreePageHeader, encode_tree_page,
+};
+use deltastore_store::{ComparisonCursor, ComparisonPage, ComparisonQuery, FileSelection};
+use futures::TryStreamExt;
+use hyper::StatusCode;
+use serde::Serialize;
+
+use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size};
+use super::changes::DepotPrefix;
+use super::disclosure::Viewer;
+use super::listings::{create_message_filter, estimate_file_bytes, reserve_page};
+use super::tags::open_tag;
+use super::trees::describe_file;
+use crate::http::*;
+use crate::service::Call;
+use crate::tags::{StoredTag, TagName, read_lines_from};
+
+const PAGE_FILE_COUNT: usize = 4096;
+/// Each version that a tag lists is looked up with its message, so a page has fewer of them.
+const PAGE_LINE_COUNT: usize = 1024;
+/// The store bounds a page's files. This covers them in each form from the replica's reply on.
+const BUILD_MEMORY_BYTES: usize = 16 << 20;
+/// Encoding more files than this takes over a millisecond.
+const INLINE_FILE_COUNT_MAX: usize = 512;
+
+/// What a page shows besides the files that the token may read.
+#[derive(Serialize)]
+enum PageSource<'a> {
+    Numbers(&'a ComparisonQuery, deltastore_model::LogDigest),
+    /// The version of a tag, and an offset in its manifest.
+    Tag(deltastore_model::VersionId, u64),
+}
+
+/// Returns the page of `source` from the cache. `build_page` may use `call` to reserve memory.
+async fn read_cached_page(
+    call: &mut Call,
+    (scope, source): (&DepotPrefix, PageSource<'_>),
+    build_page: impl AsyncFnOnce(&mut Call) -> Result<Vec<u8>>,
+) -> Result<Bytes> {
+    let service = call.service.clone();
+    let disclosure = Viewer::new(call).get_disclosure_key();
+    let build = async {
+        call.permit.reserve_memory(BUILD_MEMORY_BYTES)?;
+        build_page(call).await
+    };
+    service.page_cache.get_or_build(&(source, &scope.readable_paths, disclosure), build).await
+}
+
+/// Returns the files of `page` with their heads at its second number.
+fn describe_files(
+    viewer: &Viewer,
+    page: ComparisonPage,
+) -> impl Iterator<Item = Option<FileDocument>> {
+    page.files.into_iter().map(move |[from, to]| {
+        let file = describe_file(viewer, [if to.is_empty() { from } else { Vec::new() }, to])?;
+        let heads = file.to.into_iter().filter_map(|head| page.changes.join_version(head));
+        Some(FileDocument { path: file.path, heads: heads.collect() })
+    })
+}
+
+async fn build_tree_page(call: &mut Call, query: &ComparisonQuery) -> Result<Vec<u8>> {
+    let node = &call.service.node;
+    let page = node.compare_trees(query.clone()).await?;
+    let next_cursor = page.next_cursor.as_ref().map(|cursor| call.seal_cursor(cursor));
+    let mut header = TreePageHeader { next_cursor, shared_number: None };
+    if let (FileSelection::ChangedWithin(_, None), [0, number], Some(_)) =
+        (&query.selection, query.numbers, &header.next_cursor)
+    {
+        let depot = query.prefix.get_depot().unwrap_or_default();
+        let shared_number = node.find_shared_number(depot, number).await?;
+        header.shared_number = Some(shared_number).filter(|shared| (1..number).contains(shared));
+    }
+    Ok(run_inline(page.files.len() > INLINE_FILE_COUNT_MAX, || {
+        let files = Vec::from_iter(describe_files(&Viewer::new(call), page).flatten());
+        encode_tree_page(&header, &files)
+    }))
+}
+
+async fn read_tree_page(
+    call: &mut Call,
+    scope: &DepotPrefix,
+    query: &TreePageQuery,
+) -> Result<Bytes> {
+    let cursor: Option<ComparisonCursor> = call.open_cursor(query.cursor.as_deref())?;
+    let paths = scope.readable_paths.clone();
+    let selection = match query.shallow {
+        false => FileSelection::ChangedWithin(paths, cursor),
+        true if query.from.is_none() && query.prefix.ends_with('/') => {
+            FileSelection::Directory(paths, cursor)
+        }
+        true => {
+            return Err(create_request_error(
+                "`shallow` needs a prefix that ends with '/', and no `from`",
+            ));
+        }
+    };
+    let numbers = [query.from.unwrap_or(0), query.number];
+    let last_number = NumberQuery::Number(numbers[0].max(numbers[1]));
+    let digest = call.service.node.find_numbered_change(&scope.depot, last_number).await?.digest;
+    let query = ComparisonQuery {
+        prefix: scope.prefix.clone(),
+        numbers,
+        selection,
+        limit: PAGE_FILE_COUNT,
+    };
+    let build_page = async |call: &mut Call| build_tree_page(call, &query).await;
+    read_cached_page(call, (scope, PageSource::Numbers(&query, digest)), build_page).await
+}
+
+/// Returns the readable lines of the manifest of `tag` from `offset` on.
+async fn build_tag_page(
+    call: &mut Call,
+    scope: &DepotPrefix,
+    tag: &StoredTag,
+    offset: u64,
+) -> Result<Vec<u8>> {
+    let (node, viewer) = (&call.service.node, Viewer::new(call));
+    let (mut lines, mut header) =
+        (read_lines_from(node, tag, offset).await?, TreePageHeader::default());
+    let (mut files, mut lookups) = (Vec::new(), Vec::new());
+    while let Some((line_offset, line)) = lines.try_next().await?
+        && !scope.readable_paths.get_ranges_from(line.get_path().get_folded().as_bytes()).is_empty()
+    {
+        let path = line.get_path().clone();
+        if !scope.readable_paths.contains(path.get_folded()) {
+            continue;
+        } else if files.len() == PAGE_LINE_COUNT {
+            // A fixed length tells nothing of the hidden lines.
+            header.next_cursor = Some(call.seal_cursor(&line_offset.to_le_bytes()));
+            break;
+        }
+        lookups.extend(line.into_entry().map(|entry| (files.len(), (path.clone(), entry.id))));
+        files.push(FileDocument { path, heads: Vec::new() });
+    }
+    let (indexes, lookups): (Vec<_>, Vec<_>) = lookups.into_iter().unzip();
+    for (index, version) in indexes.into_iter().zip(node.get_versions(&lookups).await) {
+        files[index].heads.push(viewer.describe_version(version?));
+    }
+    Ok(encode_tree_page(&header, &files))
+}
+
+/// Returns the tag `name` if the token may see it.
+async fn find_tag(call: &Call, name: &str) -> Result<StoredTag> {
+    let tag = TagName::parse(name)?.find_owner(&call.service.node).await?;
+    tag.check_visible(&call.service.node, &call.principal).await?;
+    Ok(tag)
+}
+
+fn reply_page(page: impl Into<Bytes>) -> HandlerResult {
+    Ok(create_response(StatusCode::OK, TREE_PAGE_CONTENT_TYPE, page.into()))
+}
+
+pub async fn get_tree_page(call: &mut Call) -> HandlerResult {
+    let query: TreePageQuery = call.parse_query()?;
+    let scope = DepotPrefix::parse(call, &query.prefix)?;
+    let Some(name) = &query.tag else {
+        return reply_page(read_tree_page(call, &scope, &query).await?);
+    };
+    if query.number > 0 || query.from.is_some() || query.shallow {
+        Err(create_request_error("give `tag` without `number`, `from` and `shallow`"))?;
+    }
+    let offset = call.open_cursor(query.cursor.as_deref())?.map_or(0, u64::from_le_bytes);
+    let tag = find_tag(call, name).await?;
+    let build_page = async |call: &mut Call| build_tag_page(call, &scope, &tag, offset).await;
+    reply_page(
+        read_cached_page(call, (&scope, PageSource::Tag(tag.0.id, offset)), build_page).await?,
+    )
+}
+
+pub async fn get_tree_files(call: &mut Call) -> HandlerResult {
+    let TreeFilesRequest { number, paths } = call.read_json(BATCH_JSON_BYTES_MAX).await?;
+    check_batch_size(paths.len())?;
+    let paths = paths.iter().map(|path| call.principal.parse_readable(path));
+    let paths: Vec<FilePath> = paths.collect::<Result<_>>()?;
+    let depot = paths.first().map_or("", FilePath::get_depot);
+    if depot.is_empty() || paths.iter().any(|path| path.get_depot() != depot) {
+        Err(create_request_error(
+            "`paths` must be one or more files of one depot, each with a '/'",
+        ))?;
+    }
+    call.permit.reserve_memory(BUILD_MEMORY_BYTES)?;
+    let query = ComparisonQuery {
+        prefix: PathPrefix::from_folded(&format!("{depot}/")),
+        numbers: [0, number],
+        selection: FileSelection::Paths(paths.clone()),
+        limit: paths.len(),
+    };
+    let (page, viewer) = (call.service.node.compare_trees(query).await?, Viewer::new(call));
+    let files = describe_files(&viewer, page).zip(paths);
+    let files = files.map(|(file, path)| file.unwrap_or(FileDocument { path, heads: Vec::new() }));
+    reply_page(encode_tree_page(&TreePageHeader::default(), &Vec::from_iter(files)))
+}
+
+async fn find_position(call: &Call, depot: &str, number: ChangeNumber) -> Result<DepotPosition> {
+    let query = NumberQuery::Number(number);
+    call.service.node.find_numbered_change(depot, query).await.map(Into::into)
+}
+
+async fn find_heads_base(
+    call: &mut Call,
+    scope: &DepotPrefix,
+) -> Result<(DepotPosition, FeedReply)> {
+    let (limit, node) = (reserve_page(call, None)?, &call.service.node);
+    let DepotPrefix { readable_prefix: prefix, readable_paths: paths, .. } = scope;
+    let (change, cursor) = node.find_feed_start(prefix).await?;
+    let page = node.list_changes_within(prefix, paths, &cursor, limit).await?;
+    call.permit.raise_reservation(estimate_file_bytes(&page.files))?;
+    let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
+    files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));
+    Ok((change.into(), FeedReply { files, cursor: page.cursor, has_more: page.has_more }))
+}
+
+async fn find_tag_base(call: &mut Call, scope: &DepotPrefix, name: &str) -> Result<TreeBaseReply> {
+    let (manifest, tag) = open_tag(call, name, None).await?;
+    manifest.base.check_overlap(name, &scope.prefix)?;
+    let position = find_position(call, &scope.depot, manifest.base.number).await?;
+    let hidden_paths = scope.readable_paths.invert_within(scope.prefix.as_str());
+    let is_partial = manifest.has_file_within(&call.service.node, hidden_paths).await?;
+    Ok(TreeBaseReply { position, feed: None, tag: Some(tag), is_partial })
+}
+
+pub async fn get_tree_base(call: &mut Call) -> HandlerResult {
+    let TreeBaseQuery { prefix, number, tag } = call.parse_query()?;
+    let scope = DepotPrefix::parse(call, &prefix)?;
+    let (position, feed) = match (number, tag) {
+        (None, None) => {
+            find_heads_base(call, &scope).await.map(|(base, feed)| (base, Some(feed)))?
+        }
+        (Some(number), None) => (find_position(call, &scope.depot, number).await?, None),
+        (None, Some(name)) => return reply_json(&find_tag_base(call, &scope, &name).await?),
+        (Some(_), Some(_)) => Err(create_request_error("give `number` or `tag`, not both"))?,
+    };
+    let is_partial = !call.principal.can_read_all(&scope.prefix);
+    reply_json(&TreeBaseReply { position, feed, tag: None, is_partial })
+}
