@@ -321,10 +321,60 @@ ANNOUNCE_ONCE = (
         "|_| Outcome::Ok(()))"
     ),
 )
+CONFIRMATION = "store/src/content/confirmation.rs"
 SKIP_INVENTORY = ("cluster/src/repair/inventory.rs", "in [false, true] {", "in [false; 0] {")
 
 # Each reverted fix has the scenarios that must fail, and its edits.
 REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
+    "confirmation-without-digest": (
+        ["delta_that_changes_in_transit_is_not_stored"],
+        [(CONFIRMATION, "compute_hash(&staged.blob)?.into()", "ContentHash::default()")],
+    ),
+    "confirmation-without-base": (
+        ["delta_is_not_stored_on_another_base_than_the_confirmed_one"],
+        [(CONFIRMATION, "Self { delta, base, content }", "Self { delta, base: hash, content }")],
+    ),
+    "confirmation-without-target": (
+        ["delta_is_not_stored_under_another_hash_than_the_confirmed_one"],
+        [
+            (CONFIRMATION, "Content { hash, size: staged", "Content { hash: base, size: staged"),
+            (CONFIRMATION, "(confirmation.content,", "(Content { hash, ..confirmation.content },"),
+        ],
+    ),
+    "confirmation-before-the-rebuild": (
+        ["delta_that_the_first_holder_cannot_rebuild_is_stored_at_no_site"],
+        [
+            (
+                "store/src/content/insert.rs",
+                "(&transfer, target.content.hash)?;",
+                "(&transfer, target.content.hash)?; announce(Announcement::Result(&inserted));",
+            ),
+            (
+                "cluster/src/save/participant.rs",
+                "offered.finish(None)",
+                "offered.finish(inserted.confirmation)",
+            ),
+        ],
+    ),
+    "confirmed-delta-unchecked": (
+        ["delta_that_changes_in_memory_after_its_rebuild_is_not_stored"],
+        [(CONFIRMATION, "staged.encoding.verify_checksums()?;", "")],
+    ),
+    "confirmed-base-unchecked": (
+        ["delta_is_not_stored_on_a_base_with_unnoticed_damage"],
+        [(CONFIRMATION, "self.check_links(&chain)?;", "")],
+    ),
+    "confirmed-depth-unchecked": (
+        ["delta_does_not_deepen_a_chain_that_is_full_only_at_its_receiver"],
+        [(CONFIRMATION, "if !is_within_limits {", "if false {")],
+    ),
+    "no-deferred-rebuild": (
+        [
+            "one_other_site_rebuilds_the_content_after_a_restart",
+            "deferred_rebuild_repairs_a_falsely_confirmed_delta",
+        ],
+        [("cluster/src/repair/deferred.rs", "vec![Action::Rebuild;", "vec![Action::Cancel;")],
+    ),
     "erase-before-the-purge-has-a-number": (
         ["purge_that_only_one_site_has_recorded_erases_nothing_and_may_vanish"],
         [("cluster/src/purge/records.rs", ".await?.is_some() {", ".await.is_ok() {")],

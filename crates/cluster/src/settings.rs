@@ -24,6 +24,9 @@ pub struct Settings {
     /// A snapshot or delta above this size is stored in a file of its own instead of a segment,
     /// and is refused if it would leave less than 16 times this size free.
     pub inline_bytes_max: usize,
+    /// See `ContentOptions`. Only tests with small contents change it.
+    #[serde(skip)]
+    pub reencode_size_max: u64,
     /// The length of a file that makes room for votes and catch-ups if the disk has no free byte.
     #[serde(skip)]
     pub ballast_bytes: u64,
@@ -31,6 +34,8 @@ pub struct Settings {
     pub scrub_bytes_per_s: u64,
     /// The pause between two scrub cycles.
     pub scrub_interval_s: u64,
+    /// The longest pause between two passes over the contents that were stored without a rebuild.
+    pub deferred_rebuild_interval_s: u64,
     /// How long a content disk may leave a probe unanswered before it counts as failed.
     pub disk_timeout_s: u64,
     /// Whether cold content is compressed again while the rate of requests is low.
@@ -62,6 +67,7 @@ impl Settings {
             segment_bytes: self.segment_bytes,
             inline_bytes_max: self.get_inline_bytes_max(),
             reserved_free_bytes: self.get_reserved_free_bytes(),
+            reencode_size_max: self.reencode_size_max,
             stores_damage_marks: true,
             ..ContentOptions::default()
         }
@@ -84,9 +90,11 @@ impl Default for Settings {
             memtable_bytes: 32 << 20,
             segment_bytes: 256 << 20,
             inline_bytes_max: ContentOptions::default().inline_bytes_max,
+            reencode_size_max: ContentOptions::default().reencode_size_max,
             ballast_bytes: 2 << 20,
             scrub_bytes_per_s: 1 << 30,
             scrub_interval_s: 24 * 3600,
+            deferred_rebuild_interval_s: 600,
             disk_timeout_s: 60,
             recompresses: true,
             inventory_page_length: 16_384,

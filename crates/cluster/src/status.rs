@@ -141,6 +141,7 @@ impl StatusReporter {
             epoch: view.get_epoch(),
             damaged_count,
             damage_detection_count: self.damage.get_detected_count(),
+            deferred_rebuild_count: statistics.deferred_rebuild_count,
             missing_count,
             fetched_count: missing.get_fetched_count(),
             fetched_bytes: missing.get_fetched_bytes(),

@@ -62,7 +62,7 @@ pub use encoding::Encoding;
 pub use error::{DeltaError, Result};
 pub use hash::{PART_BYTES, PartHasher, compute_hash, copy_and_hash, hash_part, with_part_buffer};
 pub use incremental::IncrementalEncoder;
-pub use refine::refine_delta;
+pub use refine::{CopySummary, measure_copies, refine_delta};
 pub use signature::{
     SIGNATURE_BYTES_MAX, Signature, SignatureBuilder, encode_from_signature, write_signature,
 };

@@ -10,6 +10,7 @@ use crate::excerpt::{Excerpt, WindowGaps};
 use crate::instruction::{ExtentKind, Match};
 use crate::matcher::{Effort, Gap, Matcher};
 use crate::ranges::merge_ranges;
+use crate::signature::BLOCK_BITS_MIN;
 use crate::source::ReadAt;
 use crate::window::{WINDOW_BYTES, WindowContents, count_windows, get_window_range};
 use std::io::Write;
@@ -38,6 +39,34 @@ pub fn refine_delta(
         Ok(refine_window(base, target, range.start, copies, &gaps)?
             .serialize(header, index, options))
     })
+}
+
+/// The copies of a plain delta.
+pub struct CopySummary {
+    pub byte_count: u64,
+    /// Whether all consist of blocks of a signature, except where a window cuts them. The delta was then
+    /// probably made without the bytes of its base, and `refine_delta` shortens it.
+    pub are_block_aligned: bool,
+}
+
+/// Reads only the instructions of `delta`.
+pub fn measure_copies(delta: &Encoding, base_size: u64) -> Result<CopySummary> {
+    let is_boundary =
+        |offset: u64| offset.is_multiple_of(1 << BLOCK_BITS_MIN) || offset == base_size;
+    let mut summary = CopySummary { byte_count: 0, are_block_aligned: true };
+    for index in 0..count_windows(delta.get_target_size()) {
+        let mut start = 0;
+        for extent in &delta.read_window(index)?.instructions.extents {
+            if extent.kind == ExtentKind::Copy {
+                let (offset, length) = (extent.get_base_offset(), u64::from(extent.end - start));
+                summary.byte_count += length;
+                summary.are_block_aligned &= (start == 0 || is_boundary(offset))
+                    && (extent.end as usize == WINDOW_BYTES || is_boundary(offset + length));
+            }
+            start = extent.end;
+        }
+    }
+    Ok(summary)
 }
 
 pub(crate) fn list_kept_copies(

@@ -93,6 +93,11 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
             status.numbering_stall_ms / 1000,
         ),
         ("damaged_contents", "Contents that await repair", status.damaged_count),
+        (
+            "deferred_rebuilds",
+            "Contents that await their second rebuild",
+            status.deferred_rebuild_count,
+        ),
         ("missing_contents", "Contents yet to fetch", status.missing_count),
         (
             "replication_lag_seconds",

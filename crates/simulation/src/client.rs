@@ -85,6 +85,13 @@ fn create_upload(content: &Bytes, parent: Option<Bytes>) -> Upload {
     Upload { input, expected_hash, copied_from: None, stream: None, can_resend }
 }
 
+fn create_delta_upload(content: &[u8], base: &[u8], delta: Bytes) -> Upload {
+    let (base, blob) = (Some(ContentHash::compute(base)), delta.into());
+    let (input, expected_hash) =
+        (ContentInput::Encoded(Encoded { base, blob }), Some(ContentHash::compute(content)));
+    Upload { input, expected_hash, copied_from: None, stream: None, can_resend: false }
+}
+
 /// Returns whether a node may refuse the delta of `request` and ask for the whole content.
 fn can_resend(request: &EntryRequest) -> bool {
     matches!(&request.source, EntrySource::Upload(upload) if upload.can_resend)
@@ -98,6 +105,7 @@ fn summarize_version(Version { id, entry, .. }: &Version) -> impl Debug + use<> 
 fn list_expected_errors(history: &History, intent: &Intent, moment: Moment) -> Vec<ErrorCode> {
     // `send_change` has checked a refusal by a lock.
     let mut expected = vec![ErrorCode::InsufficientStorage, ErrorCode::Locked];
+    expected.extend(intent.options.delta.as_ref().map(|_| ErrorCode::HashMismatch));
     // A version that was never acknowledged may vanish with a disk.
     for (index, entry) in intent.entries.iter().enumerate() {
         expected.extend(history.list_purge_errors(intent, index));
@@ -123,7 +131,10 @@ fn create_request(
     let source = match (&entry.copied_from, &entry.content) {
         (Some(source), _) => EntrySource::Copy(source.clone()),
         (None, Some(content)) => {
-            EntrySource::Upload(create_upload(content, parent.filter(|_| !is_whole)))
+            EntrySource::Upload(match intent.options.delta.clone().zip(parent.as_ref()) {
+                Some((delta, base)) => create_delta_upload(content, base, delta),
+                None => create_upload(content, parent.filter(|_| !is_whole)),
+            })
         }
         (None, None) => EntrySource::Deletion,
     };

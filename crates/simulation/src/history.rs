@@ -58,6 +58,8 @@ pub struct IntentOptions {
     /// Further predecessors, which no site has.
     pub absent_predecessors: Vec<ChangeId>,
     pub authored_time_us: Option<i64>,
+    /// What the client sends for its only entry: a delta against the parent, which may be wrong.
+    pub delta: Option<Bytes>,
 }
 
 /// One change that a client means to save, in any number of attempts.

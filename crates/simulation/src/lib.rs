@@ -30,7 +30,7 @@ mod world;
 pub use backlogs::BACKLOG_FIRST_SEED;
 pub use content_disks::Volume;
 pub use history::{Intent, IntentEntry, IntentOptions, NamedBase, Saver};
-pub use network::{Block, Envelope, NetworkFaults, request_kind};
+pub use network::{Block, Corruption, Envelope, NetworkFaults, request_kind};
 pub use process::get_true_time_us;
 pub use run::{Report, run_scenario, run_seed, run_seeds};
 pub use slow_links::SLOW_LINK_FIRST_SEED;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -54,6 +55,7 @@ pub mod request_kind {
     pub const SUBMIT_COMMAND: u8 = 25;
     pub const FIND_BLOCKING_LOCKS: u8 = 29;
     pub const STORE_CONTENT: u8 = 30;
+    pub const EXPORT_CONTENTS: u8 = 33;
     pub const SCAN_CONTENTS: u8 = 38;
     pub const REPLICATE: u8 = 40;
     pub const READ_CHUNK: u8 = 43;
@@ -64,6 +66,7 @@ pub mod request_kind {
     pub const CANCEL_PUSH: u8 = 63;
     /// Every kind is below this.
     pub const END: u8 = 64;
+    pub const GET_REBUILD_STATES: u8 = 110;
 }
 
 /// What a rule may know about a message.
@@ -93,6 +96,31 @@ pub(crate) struct Links {
     /// Each rule blocks the messages that it matches for as long as its `Block` exists, and has the
     /// number of retransmissions after which they are lost.
     rules: Vec<(Weak<Rule>, u32)>,
+    corruption: Weak<Corruption>,
+}
+
+/// Changes the deliveries of saves to other sites, until it is dropped.
+pub struct Corruption {
+    /// Each occurrence of the first bytes becomes the second, of the same length. Pairs apply in order.
+    pairs: Vec<(Vec<u8>, Vec<u8>)>,
+    replacement_count: AtomicUsize,
+}
+
+impl Corruption {
+    pub fn get_replacement_count(&self) -> usize {
+        self.replacement_count.load(Ordering::Relaxed)
+    }
+
+    fn corrupt_message(&self, message: &[u8]) -> Bytes {
+        let mut message = message.to_vec();
+        for (old, new) in &self.pairs {
+            while let Some(offset) = message.windows(old.len()).position(|bytes| bytes == old) {
+                message[offset..][..old.len()].copy_from_slice(new);
+                self.replacement_count.fetch_add(1, Ordering::Relaxed);
+            }
+        }
+        message.into()
+    }
 }
 
 /// Blocks messages until it is dropped.
@@ -138,6 +166,14 @@ impl World {
         rule: impl Fn(&Envelope) -> bool + Send + Sync + 'static,
     ) -> Block {
         self.add_rule(Arc::new(rule), u32::MAX)
+    }
+
+    /// Stands for faulty memory or a faulty link, which no checksum of the transport covers.
+    #[must_use]
+    pub fn corrupt_deliveries(&self, pairs: Vec<(Vec<u8>, Vec<u8>)>) -> Arc<Corruption> {
+        let corruption = Arc::new(Corruption { pairs, replacement_count: 0.into() });
+        self.links.lock().corruption = Arc::downgrade(&corruption);
+        corruption
     }
 
     fn add_rule(&self, rule: Arc<Rule>, retransmission_count: u32) -> Block {
@@ -253,9 +289,14 @@ impl Call {
     async fn deliver_request(&self) -> Option<Bytes> {
         let (process, node) = self.callee.get_process()?;
         digest_event(&self.request);
+        let is_delivery = self.caller.site != self.callee.site
+            && matches!(self.request[1], request_kind::REPLICATE | request_kind::PUSH_CHUNK);
+        let request = match self.world.links.lock().corruption.upgrade() {
+            Some(corruption) if is_delivery => corruption.corrupt_message(&self.request),
+            _ => self.request.clone(),
+        };
         let serve = async {
-            sample_progress(node.handle_request(self.request.clone()), || self.signal_progress())
-                .await
+            sample_progress(node.handle_request(request), || self.signal_progress()).await
         };
         process.run_future(serve).await
     }

@@ -158,6 +158,8 @@ fn draw_settings() -> Settings {
         memtable_bytes: draw_item(&[2 << 10, 8 << 10, 1 << 20]),
         segment_bytes: draw_item(&[4 << 10, 32 << 10, 1 << 20]),
         inline_bytes_max: draw_item(&[64, 700, 4 << 20]),
+        reencode_size_max: draw_item(&[0, 0, 16 << 20]),
+        deferred_rebuild_interval_s: draw_item(&[2, 600]),
         // Each crash and inspection would copy it, so only scenarios have one.
         ballast_bytes: 0,
         scrub_interval_s: draw_in(3..10) as u64,

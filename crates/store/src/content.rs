@@ -7,8 +7,10 @@ mod cache;
 mod cached_base;
 mod chain;
 mod compaction;
+mod confirmation;
 mod damage;
 mod damage_marks;
+mod deferred;
 mod drop_registry;
 mod export;
 mod head;
@@ -48,8 +50,10 @@ use parking_lot::Mutex;
 use self::cache::Caches;
 pub use self::cache::{CacheItem, CacheKey, ContentCache};
 use self::compaction::Compaction;
+pub use self::confirmation::Confirmation;
 use self::damage::DamageSet;
 use self::damage_marks::StoredMarks;
+pub use self::deferred::{DeferredContent, DeferredCursor, RebuildPass, RebuildState};
 use self::drop_registry::DropRegistry;
 pub use self::drop_registry::DropTicket;
 pub use self::incoming::IncomingEncoding;
@@ -328,6 +332,7 @@ impl ContentStore {
             logical_bytes: totals.logical_bytes,
             content_count: totals.content_count,
             damaged_count: self.damage.get_count(),
+            deferred_rebuild_count: self.get_deferred_count(),
             rewritten_bytes: self.rewritten_bytes.load(Ordering::Relaxed),
             rebuilt_bytes: self.rebuilt_bytes.load(Ordering::Relaxed),
             disk_read_bytes: self.storage.read_bytes.load(Ordering::Relaxed),

@@ -20,8 +20,9 @@ pub use catalog::{
     ListQuery, LockCheck, LockQuery, LogPosition, NumberingPlan, NumberingQuery, Summary,
 };
 pub use content::{
-    Announcement, ContentInfo, ContentInput, ContentOptions, ContentStatistics, ContentStore,
-    DamagedBase, DeltaKinds, DropTicket, Encoded, IncomingEncoding, IncomingRebuild, InsertRequest,
-    Inserted, Links, Origin, ScrubCursor, SlotSummary,
+    Announcement, Confirmation, ContentInfo, ContentInput, ContentOptions, ContentStatistics,
+    ContentStore, DamagedBase, DeferredContent, DeferredCursor, DeltaKinds, DropTicket, Encoded,
+    IncomingEncoding, IncomingRebuild, InsertRequest, Inserted, Links, Origin, RebuildPass,
+    RebuildState, ScrubCursor, SlotSummary,
 };
 pub use error::{Result, StoreError};

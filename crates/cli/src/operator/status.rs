@@ -314,7 +314,10 @@ fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
     let unnamed_bytes: u64 = statuses().filter_map(|status| status.unnamed_bytes).sum();
     let unnamed = format!("{} stored that no version names", format_bytes(unnamed_bytes));
     let is_measured = statuses().any(|status| status.unnamed_bytes.is_some());
-    for line in is_measured.then_some(unnamed).into_iter().chain(describe_erasure(reply, site)) {
+    let deferred_count: u64 = statuses().map(|status| status.deferred_rebuild_count).sum();
+    let deferred = format!("contents that await their second rebuild: {deferred_count}");
+    let lines = [is_measured.then_some(unnamed), (deferred_count > 0).then_some(deferred)];
+    for line in lines.into_iter().flatten().chain(describe_erasure(reply, site)) {
         let _ = writeln!(text, "  {}", escape_text(&line));
     }
 }

@@ -12,7 +12,7 @@ use derive_new::new;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::holder::Holder;
+use super::holder::{BaseUse, Holder};
 use super::name::{BULK_BYTES_MIN, ContentId, ContentName};
 use super::payload::{INLINE_BYTES_MAX, Payload, Payloads, Transfer};
 use crate::disks::ContentDisks;
@@ -127,7 +127,7 @@ impl Request for GetSignature {
 
     async fn serve(self, exporter: &Arc<Exporter>, view: &Arc<View>) -> Outcome<Payload> {
         exporter.executor.admit_step(SaveStep::Signature, self.0.content.size)?;
-        exporter.holder.request_preloads(view, self.0.key, self.0.content);
+        exporter.holder.request_preloads(view, self.0.key, self.0.content, BaseUse::Rebuild);
         exporter.publish_signature(self.0, ContentStore::get_signature).await
     }
 }
@@ -145,7 +145,7 @@ pub(crate) struct Exporter {
 impl Exporter {
     pub(crate) fn publish_encoding(&self, id: ContentId, encoded: Encoded) -> Outcome<Transfer> {
         let payload = self.payloads.publish_content(id, encoded.blob)?;
-        Ok(Transfer { base: encoded.base, payload, is_unverified: false })
+        Ok(Transfer { base: encoded.base, payload, is_unverified: false, confirmation: None })
     }
 
     /// Keeps a client's delta whose base this node lacks, for the other sites, which have it.

@@ -10,7 +10,7 @@ use deltastore_delta::{EncodeOptions, encode_snapshot};
 use deltastore_model::{Name, StorageKey};
 use deltastore_runtime::watch;
 use deltastore_scheduler::JobContext;
-use deltastore_store::ContentStore;
+use deltastore_store::{ContentStore, Encoded};
 use derive_new::new;
 use futures::FutureExt;
 use futures::future::OptionFuture;
@@ -141,7 +141,8 @@ impl Fetcher {
             let name = ContentName { parent: name.parent.filter(|_| !is_rewrite), ..name };
             let outcome = match pushed {
                 Some(Pushed::Received(blob)) => {
-                    self.holder.insert_encoding(name, transfer.base, blob).await
+                    let encoded = Encoded { base: transfer.base, blob };
+                    self.holder.insert_delivered(name, encoded, transfer.confirmation).await
                 }
                 _ => self.insert_transfer(name, transfer).await,
             };
@@ -162,11 +163,11 @@ impl Fetcher {
         transfer: Transfer,
     ) -> Outcome<()> {
         let blob = self.payloads.pull_payload(transfer.payload).await?;
+        let encoded = Encoded { base: transfer.base, blob };
         if !transfer.is_unverified {
-            return self.holder.insert_encoding(name, transfer.base, blob).await;
+            return self.holder.insert_delivered(name, encoded, transfer.confirmation).await;
         }
-        let delta = deltastore_store::Encoded { base: transfer.base, blob };
-        self.holder.insert_signature_delta(name, delta).await.map_err(convert_unusable_delta)
+        self.holder.insert_signature_delta(name, encoded).await.map_err(convert_unusable_delta)
     }
 
     /// Fetches `names`, in which parents precede their children, and returns an outcome for each.
@@ -373,7 +374,7 @@ impl Fetcher {
         let request = ExportForSignature { name, signature };
         let payload = self.rpc.call_peer(view, peer, request).await?;
         let blob = self.payloads.take_payload(payload).await?;
-        let delta = deltastore_store::Encoded { base: Some(base), blob };
+        let delta = Encoded { base: Some(base), blob };
         self.holder.insert_signature_delta(name, delta).await
     }
 

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use deltastore_model::{Content, ContentHash, Entry, Site, StorageKey, Version};
 use deltastore_scheduler::{JobClass, JobContext};
-use deltastore_store::{Blob, ContentInput, ContentStore, Encoded, InsertRequest, Inserted};
+use deltastore_store::{
+    Blob, Confirmation, ContentInput, ContentStore, Encoded, InsertRequest, Inserted,
+};
 use derive_new::new;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -59,11 +61,20 @@ impl Request for ConfirmContents {
     }
 }
 
+/// What the insert of a delta will probably do with its base.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum BaseUse {
+    Rebuild,
+    /// The delta comes with a confirmation.
+    Checksum,
+}
+
 /// Hints that a delta against a content is about to arrive.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PreloadBase {
     key: StorageKey,
     base: Content,
+    base_use: BaseUse,
     /// `None` for the base of a save that has been admitted.
     user: Option<String>,
 }
@@ -73,7 +84,8 @@ impl Request for PreloadBase {
     type Reply = ();
 
     async fn serve(self, holder: &Arc<Holder>, _: &Arc<View>) -> Outcome<()> {
-        let (Self { key, base: Content { hash, size }, user }, holder) = (self, holder.clone());
+        let (Self { key, base: Content { hash, size }, base_use, user }, holder) =
+            (self, holder.clone());
         let context = match user {
             Some(_) => JobContext::from_class(JobClass::Repair),
             None => JobContext::get_current(),
@@ -81,8 +93,10 @@ impl Request for PreloadBase {
         let Some(guard) = holder.preloads.begin_preload((key, hash), user) else { return Ok(()) };
         holder.executor.clone().spawn_task(async move {
             let preload = move |holder: &Holder| {
-                let _ =
-                    holder.store.access_content((key, hash), |store| store.prepare_base(key, hash));
+                let _ = holder.store.access_content((key, hash), |store| match base_use {
+                    BaseUse::Rebuild => store.prepare_base(key, hash),
+                    BaseUse::Checksum => store.prepare_links(key, hash),
+                });
                 drop(guard);
             };
             context.run_async(holder.executor.run_content_job(&holder, size, preload)).await;
@@ -193,33 +207,35 @@ impl Holder {
     }
 
     /// Tells the holder of `key` at each other site to load `base` from its disk, without waiting.
-    pub(crate) fn request_preloads(&self, view: &Arc<View>, key: StorageKey, base: Content) {
-        self.request_preloads_at(view, view.get_other_active_sites(), key, base, None);
+    pub(crate) fn request_preloads(
+        &self,
+        view: &Arc<View>,
+        key: StorageKey,
+        base: Content,
+        base_use: BaseUse,
+    ) {
+        for site in view.get_other_active_sites() {
+            self.request_preload(view, site, PreloadBase { key, base, base_use, user: None });
+        }
     }
 
     /// Like `request_preloads`, at every site, for a version that `user` is about to edit.
     pub(crate) fn preload_version(&self, version: &Version, user: &str) {
         let (view, Entry { storage_key, content, .. }) = (&self.rpc.get_view(), &version.entry);
-        let sites = view.get_other_active_sites().chain([view.get_site()]);
-        if let Some(content) = content {
-            self.request_preloads_at(view, sites, *storage_key, *content, Some(user));
+        let (key, Some(base)) = (*storage_key, *content) else { return };
+        let other_sites = view.get_other_active_sites().map(|site| (site, BaseUse::Checksum));
+        for (site, base_use) in other_sites.chain([(view.get_site(), BaseUse::Rebuild)]) {
+            let request = PreloadBase { key, base, base_use, user: Some(user.into()) };
+            self.request_preload(view, site, request);
         }
     }
 
-    fn request_preloads_at<'a>(
-        &self,
-        view: &Arc<View>,
-        sites: impl Iterator<Item = &'a Site>,
-        key: StorageKey,
-        base: Content,
-        user: Option<&str>,
-    ) {
-        for site in sites.filter(|_| PRELOAD_SIZES.contains(&base.size)) {
-            if let Some(peer) = &view.find_acting_holder(site, key) {
-                let request = PreloadBase { key, base, user: user.map(String::from) };
-                let call = self.rpc.call_peer(view, peer, request);
-                self.executor.spawn_task(async move { drop(call.await) });
-            }
+    fn request_preload(&self, view: &Arc<View>, site: &Site, request: PreloadBase) {
+        if PRELOAD_SIZES.contains(&request.base.size)
+            && let Some(peer) = &view.find_acting_holder(site, request.key)
+        {
+            let call = self.rpc.call_peer(view, peer, request);
+            self.executor.spawn_task(async move { drop(call.await) });
         }
     }
 
@@ -259,7 +275,21 @@ impl Holder {
         base: Option<ContentHash>,
         blob: Blob,
     ) -> Outcome<()> {
-        self.run_insert(name, Encoded { base, blob }, ContentStore::insert_replicated).await
+        self.insert_delivered(name, Encoded { base, blob }, None).await
+    }
+
+    /// Like `insert_encoding`, for the encoding of a save, whose `confirmation` may defer the rebuild.
+    pub(crate) async fn insert_delivered(
+        self: &Arc<Self>,
+        name: ContentName,
+        encoded: Encoded,
+        confirmation: Option<Confirmation>,
+    ) -> Outcome<()> {
+        let insert = move |store: &ContentStore, request| match confirmation {
+            Some(confirmation) => store.insert_confirmed(request, confirmation),
+            None => store.insert_replicated(request),
+        };
+        self.run_insert(name, encoded, insert).await
     }
 
     /// Inserts a delta whose sender had only the signature of the base. Like a client's, it is
@@ -276,7 +306,9 @@ impl Holder {
         self: &Arc<Self>,
         name: ContentName,
         encoded: Encoded,
-        insert: fn(&ContentStore, InsertRequest) -> deltastore_store::Result<Inserted>,
+        insert: impl Fn(&ContentStore, InsertRequest) -> deltastore_store::Result<Inserted>
+        + Send
+        + 'static,
     ) -> Outcome<()> {
         let request = InsertRequest {
             key: name.key,

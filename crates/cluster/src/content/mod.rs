@@ -24,12 +24,12 @@ pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, Exporter
 pub(crate) use fallback::Fallback;
 pub(crate) use fetch::{FetchOptions, Fetcher};
 pub(crate) use foreign_slots::ForeignSlots;
-pub(crate) use holder::{AcknowledgementStart, ConfirmContents, Holder, PreloadBase};
+pub(crate) use holder::{AcknowledgementStart, BaseUse, ConfirmContents, Holder, PreloadBase};
 pub(crate) use name::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
 pub(crate) use parts::HashPart;
 pub(crate) use payload::{Payload, PayloadLease, Payloads, ReadPayload, ReleasePayload, Transfer};
 pub use push::UploadStream;
-pub(crate) use push::{OutgoingPush, PushPlan, PushSender, PushedUpload};
+pub(crate) use push::{OfferedEncoding, OutgoingPush, PushPlan, PushSender, PushedUpload};
 pub(crate) use read::ContentReader;
 pub use read::ContentStream;
 pub(crate) use receiver::{CancelPush, PushChunk, PushReceiver, ReceivedPush};

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltastore_model::{ContentHash, Name, StorageKey};
 use deltastore_runtime::watch;
-use deltastore_store::{Blob, StoreError};
+use deltastore_store::{Blob, Confirmation, StoreError};
 use derive_new::new;
 use futures::FutureExt;
 use futures::stream::{self, Stream, StreamExt};
@@ -59,15 +59,18 @@ pub(crate) struct Transfer {
     pub payload: Payload,
     /// Whether it is a client's delta, which the sender could not verify.
     pub is_unverified: bool,
+    /// Lets the holder of a save defer its rebuild.
+    pub confirmation: Option<Confirmation>,
 }
 
 /// What the receiver of a push does after its last chunk.
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a push has one end")]
 pub(crate) enum PushEnd {
     /// It keeps an upload for its save.
     Keep,
     /// It inserts a delta against the content's `parent`, or a snapshot without one.
-    Insert(ContentName),
+    Insert(ContentName, Option<Confirmation>),
 }
 
 /// The bytes of a published blob that exist so far.
@@ -197,7 +200,7 @@ impl Payloads {
         blob: Blob,
         end: Option<PushEnd>,
     ) -> Option<()> {
-        if let Some(PushEnd::Insert(name)) = end {
+        if let Some(PushEnd::Insert(name, _)) = end {
             self.published.set_content(handle, name.get_id());
         }
         self.published.use_entry(handle, |sender| sender.send_replace(Prefix { blob, end }))

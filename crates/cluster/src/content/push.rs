@@ -10,7 +10,7 @@ use bytes::Bytes;
 use deltastore_delta::ReadAt;
 use deltastore_model::{Content, ContentHash, Name, StorageKey};
 use deltastore_runtime::watch;
-use deltastore_store::{Blob, Encoded};
+use deltastore_store::{Blob, Confirmation, Encoded};
 use derive_new::new;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -61,6 +61,8 @@ pub(crate) struct PushPlan {
     pub size: u64,
     /// Set if the receiver is the holder at the user's site.
     pub upload: Option<PushedUpload>,
+    /// Whether its end will probably bring a confirmation, so that the receiver starts no rebuild.
+    pub expects_confirmation: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -98,6 +100,23 @@ impl OutgoingPush {
         let (node, handle, receivers) = (node.clone(), *handle, receivers.clone());
         self.payloads.extend_payload(handle, blob, Some(end))?;
         Some((Payload::Published { node, handle, length, receivers }, self.lease))
+    }
+}
+
+/// A push of all bytes of an encoding, whose receivers wait for its end before they insert it.
+pub(crate) struct OfferedEncoding {
+    push: OutgoingPush,
+    name: ContentName,
+    blob: Blob,
+}
+
+impl OfferedEncoding {
+    /// Ends the push. Returns `None` if the payload has expired.
+    pub fn finish(self, confirmation: Option<Confirmation>) -> Option<(Transfer, PayloadLease)> {
+        let (payload, lease) =
+            self.push.finish(self.blob, PushEnd::Insert(self.name, confirmation))?;
+        let base = self.name.parent;
+        Some((Transfer { base, payload, is_unverified: false, confirmation }, lease))
     }
 }
 
@@ -188,16 +207,17 @@ impl PushSender {
         UploadStream(Arc::new(Some(StreamState::Open(push)).into()))
     }
 
-    /// Pushes a complete encoding of `content`, which its receivers insert. It continues `started` if
-    /// that has the same bytes. Returns `None` if it would exceed `MEMORY_BYTES_MAX`.
-    pub(crate) fn push_encoding(
+    /// Pushes a complete encoding of `content`. It continues `started` if that has the same bytes.
+    /// Returns `None` if it would exceed `MEMORY_BYTES_MAX`.
+    pub(crate) fn offer_encoding(
         self: &Arc<Self>,
         view: &View,
         key: StorageKey,
         content: Content,
         mut encoded: Encoded,
         started: Option<OutgoingPush>,
-    ) -> Option<(Transfer, PayloadLease)> {
+        expects_confirmation: bool,
+    ) -> Option<OfferedEncoding> {
         if encoded.blob.as_slice().is_some() {
             let bytes = encoded.blob.read_bytes(0, usize::MAX).ok()?;
             let _guard = self.memory_bytes.add_value(bytes.len() as u64);
@@ -208,11 +228,13 @@ impl PushSender {
         }
         let (base, size) = (encoded.base, content.size);
         let push = started.filter(|push| push.is_prefix_of(key, &encoded));
-        let push = push
-            .unwrap_or_else(|| self.start_push(view, PushPlan { key, base, size, upload: None }));
-        let end = PushEnd::Insert(ContentName { key, content, parent: base });
-        let (payload, lease) = push.finish(encoded.blob, end)?;
-        Some((Transfer { base, payload, is_unverified: false }, lease))
+        let plan = PushPlan { key, base, size, upload: None, expects_confirmation };
+        let push = push.unwrap_or_else(|| self.start_push(view, plan));
+        if expects_confirmation {
+            push.extend_to(encoded.blob.clone());
+        }
+        let name = ContentName { key, content, parent: base };
+        Some(OfferedEncoding { push, name, blob: encoded.blob })
     }
 
     /// Pushes until `peer` has everything or takes no more, or the payload is released. After a

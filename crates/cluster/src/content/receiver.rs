@@ -2,7 +2,8 @@
 //!
 //! One task for each push passes its chunks to the store, which encodes or verifies them as they
 //! arrive. The holder of an upload also pushes the resulting encoding to the other sites. Their
-//! holders insert it on its last chunk, and sync and acknowledge only when `Replicate` arrives.
+//! holders insert it on its last chunk, and sync and acknowledge only when `Replicate` arrives. The
+//! last chunk of a client's delta follows the first holder's rebuild, and brings its confirmation.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,16 +12,18 @@ use bytes::Bytes;
 use deltastore_delta::Encoding;
 use deltastore_model::{Content, ContentHash};
 use deltastore_runtime::watch;
-use deltastore_store::{Blob, ContentStore, IncomingEncoding, IncomingRebuild};
+use deltastore_store::{
+    Blob, Confirmation, ContentStore, Encoded, IncomingEncoding, IncomingRebuild,
+};
 use derive_new::new;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::holder::Holder;
+use super::holder::{BaseUse, Holder};
 use super::name::{ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
 use super::payload::{Payload, PushEnd};
-use super::push::{OutgoingPush, PushPlan, PushSender, WINDOW_BYTES};
+use super::push::{OutgoingPush, PushPlan, PushSender, PushedUpload, WINDOW_BYTES};
 use super::registry::{KeyFilter, Registry};
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge};
@@ -188,8 +191,8 @@ impl PushReceiver {
         self.executor.spawn_task(async move {
             let state = match receiver.receive_chunks(plan, chunks).await {
                 Ok((received, PushEnd::Keep)) => PushState::Received(received.into()),
-                Ok((received, PushEnd::Insert(name))) => {
-                    receiver.insert_pushed(name, received).await
+                Ok((received, PushEnd::Insert(name, confirmation))) => {
+                    receiver.insert_pushed(name, received, confirmation).await
                 }
                 Err(_) => PushState::Closed,
             };
@@ -218,8 +221,9 @@ impl PushReceiver {
                 !upload.is_raw || self.store.get_set().list_recent_hashes(key, 1)?.is_empty()
             );
         };
-        self.holder.request_preloads(&self.rpc.get_view(), key, Content { hash, size });
-        // The insert refines a plain delta, and makes a token delta of a compressed file.
+        let base_use = if upload.is_raw { BaseUse::Rebuild } else { BaseUse::Checksum };
+        self.holder.request_preloads(&self.rpc.get_view(), key, Content { hash, size }, base_use);
+        // The insert may refine a plain delta, and makes a token delta of a compressed file.
         let expects_tokens = |store: &ContentStore| store.expects_token_delta(key, hash);
         Ok(self.holder.has_content((key, hash))
             && match upload.is_raw {
@@ -229,7 +233,7 @@ impl PushReceiver {
     }
 
     fn begin_encoding(&self, plan: PushPlan, prefix: &[u8]) -> Outcome<IncomingEncoding> {
-        let (PushPlan { key, base, size, upload }, count) = (plan, self.task_count.get_sum());
+        let (PushPlan { key, base, size, upload, .. }, count) = (plan, self.task_count.get_sum());
         if count > PUSH_COUNT_MAX || upload.is_some() && !self.is_forwarded(plan, prefix)? {
             return Err(Failure::Absent);
         }
@@ -249,7 +253,8 @@ impl PushReceiver {
         let mut prefixes = prefix_sender.subscribe();
         let rebuild_prefixes = async move {
             let mut rebuild = IncomingRebuild::new(key, base);
-            while prefixes.changed().await.is_ok()
+            while !plan.expects_confirmation
+                && prefixes.changed().await.is_ok()
                 && let Some(prefix) = prefixes.get_open_value().flatten()
             {
                 let extend = move |receiver: &Self| {
@@ -290,8 +295,11 @@ impl PushReceiver {
             }
             _ => self.executor.run_job(self, false, begin).await?,
         };
-        let forward =
-            |_| self.sender.start_push(&self.rpc.get_view(), PushPlan { upload: None, ..plan });
+        let forward = |upload: PushedUpload| {
+            let expects_confirmation = base.is_some() && !upload.is_raw;
+            let plan = PushPlan { upload: None, expects_confirmation, ..plan };
+            self.sender.start_push(&self.rpc.get_view(), plan)
+        };
         let mut forwarded = upload.map(forward);
         loop {
             let end = batch.last().and_then(|(_, end)| *end);
@@ -326,10 +334,12 @@ impl PushReceiver {
         self: &Arc<Self>,
         name: ContentName,
         received: ReceivedPush,
+        confirmation: Option<Confirmation>,
     ) -> PushState {
         let insert = async {
             let incarnation = self.holder.begin_acknowledgement()?.incarnation;
-            self.holder.insert_encoding(name, name.parent, received.blob.clone()).await?;
+            let encoded = Encoded { base: name.parent, blob: received.blob.clone() };
+            self.holder.insert_delivered(name, encoded, confirmation).await?;
             self.holder.schedule_handoff(name.key);
             Outcome::Ok(PushState::Inserted { id: name.get_id(), incarnation })
         };
@@ -390,7 +400,7 @@ impl PushReceiver {
     ) -> Option<Pushed> {
         match self.take_state(payload, || self.holder.has_content(name.get_id())).await {
             PushState::Received(received) => Some(Pushed::Received(received.blob)),
-            // That insert rebuilt the content from this start of the store.
+            // That insert checked the content's chain in this start of the store.
             PushState::Inserted { id: (key, hash), incarnation } => {
                 let is_current =
                     (key, hash) == name.get_id() && incarnation == self.holder.get_incarnation();

@@ -28,7 +28,9 @@ use crate::inspect::Inspector;
 use crate::membership::Membership;
 use crate::purge::{Eraser, Purges, UnnamedContents};
 use crate::purged_contents::PurgedContents;
-use crate::repair::{ContentRepair, DamageRepair, Follower, Handoff, Inventory, MissingContents};
+use crate::repair::{
+    ContentRepair, DamageRepair, DeferredRebuilds, Follower, Handoff, Inventory, MissingContents,
+};
 use crate::replica::Replica;
 use crate::replication::{LogReplicas, Replicator, VersionCache};
 use crate::restore::Restorer;
@@ -135,6 +137,7 @@ define_components! {
         handoff: Handoff = [executor, rpc, store, foreign_slots, terms, holder, fetcher, follower];
         inventory: Inventory = [executor, rpc, store, missing, holder],
             settings.inventory_page_length;
+        deferred_rebuilds: DeferredRebuilds = [executor, rpc, store];
         damage: DamageRepair = [executor, store, missing, audit, terms, follower];
 
         // Saves, and the operations of operators.

@@ -25,7 +25,7 @@ use crate::depot_log::{
 };
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
-use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots};
+use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots, GetRebuildStates};
 use crate::replica::GetGeneration;
 use crate::replication::{
     CastLogVote, Commit, CompareRanges, FetchChanges, FetchLogEntries, FetchProposal, GetLogState,
@@ -143,6 +143,7 @@ define_request_kinds! {
     103 => RunRestoreAction at restorer,
     104 => RestoreContent at restorer,
     109 => ListRecordPaths at announcer,
+    110 => GetRebuildStates at deferred_rebuilds,
     130 => FindFeedStart at catalog_reader,
     131 => FindSharedNumber at trees,
 }

@@ -1,6 +1,7 @@
 //! Connects the components of a node, and starts their workers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::Result;
 use deltastore_runtime::{Disk, Host, Network};
@@ -14,8 +15,8 @@ use crate::depot_log::NumberingWorker;
 use crate::membership::MembershipWorker;
 use crate::purge::{ErasureWorker, PurgeLoader, UnnamedWorker};
 use crate::repair::{
-    DamageWorker, DuplicateWorker, FETCHER_COUNT, FetchReviewWorker, FollowerWorker, HandoffWorker,
-    Inventory, RecompressionWorker, RepairWorker,
+    DamageWorker, DeferredRebuildWorker, DuplicateWorker, FETCHER_COUNT, FetchReviewWorker,
+    FollowerWorker, HandoffWorker, Inventory, RecompressionWorker, RepairWorker,
 };
 use crate::replication::{AntiEntropyWorker, CatchUpWorker, Replicator};
 use crate::settings::Settings;
@@ -95,6 +96,10 @@ impl Node {
         ));
         workers.start_worker(DamageWorker::new(damage.clone()));
         workers.start_worker(FetchReviewWorker::new(damage.clone()));
+        workers.start_worker(DeferredRebuildWorker::new(
+            self.deferred_rebuilds.clone(),
+            Duration::from_secs(settings.deferred_rebuild_interval_s.max(1)),
+        ));
         if settings.recompresses {
             workers.start_worker(RecompressionWorker::new(
                 executor.clone(),

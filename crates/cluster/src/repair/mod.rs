@@ -1,6 +1,7 @@
 //! Background work that brings every content to its owner and keeps it intact.
 
 mod damage;
+mod deferred;
 mod duplicates;
 mod follower;
 mod handoff;
@@ -10,6 +11,7 @@ mod recompression;
 mod scrub;
 
 pub(crate) use damage::{DamageRepair, DamageWorker, FetchReviewWorker};
+pub(crate) use deferred::{DeferredRebuildWorker, DeferredRebuilds, GetRebuildStates};
 pub(crate) use duplicates::DuplicateWorker;
 pub(crate) use follower::{Follower, FollowerWorker};
 pub(crate) use handoff::{AcceptHandoff, Handoff, HandoffWorker};

@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::content::{
-    AcknowledgementStart, BULK_BYTES_MIN, ContentId, ContentName, Exporter, Fallback, Fetcher,
-    Holder, INTERACTIVE_SAVE_BYTES_MAX, OutgoingPush, Payload, PayloadLease, Payloads, PushPlan,
-    PushReceiver, PushSender, ReceivedPush, Transfer,
+    AcknowledgementStart, BULK_BYTES_MIN, BaseUse, ContentId, ContentName, Exporter, Fallback,
+    Fetcher, Holder, INTERACTIVE_SAVE_BYTES_MAX, OfferedEncoding, OutgoingPush, Payload,
+    PayloadLease, Payloads, PushPlan, PushReceiver, PushSender, ReceivedPush, Transfer,
 };
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge, SaveStep};
@@ -88,7 +88,9 @@ impl Request for StoreContent {
         }
         participant.executor.admit_step(SaveStep::Insert, self.get_job_bytes())?;
         if let Some(parent) = parent {
-            participant.holder.request_preloads(view, key, parent);
+            let is_delta = self.encoding_base.flatten().is_some();
+            let base_use = if is_delta { BaseUse::Checksum } else { BaseUse::Rebuild };
+            participant.holder.request_preloads(view, key, parent, base_use);
         }
         let blob = participant.payloads.pull_payload(self.payload.clone()).await?;
         let input = match self.encoding_base {
@@ -166,7 +168,8 @@ impl StoreContent {
         let id = (key, inserted.content.hash);
         let published =
             is_returned.then(|| participant.exporter.publish_encoding(id, inserted.transfer));
-        let transfer = published.transpose()?.or(transfer);
+        let confirm = |transfer| Transfer { confirmation: inserted.confirmation, ..transfer };
+        let transfer = published.transpose()?.map(confirm).or(transfer);
         Ok(StoredContent { content: inserted.content, receipt, transfer })
     }
 }
@@ -433,7 +436,8 @@ impl SaveParticipant {
     }
 
     /// Inserts a content. The encoding of a large one is pushed to the other sites while it is
-    /// refined and before it is verified here, so that all sites verify it at the same time.
+    /// refined and before it is verified here. They verify it at the same time, unless it is the client's
+    /// own delta: then the push ends with this node's confirmation.
     fn insert_and_push(
         &self,
         view: &View,
@@ -444,32 +448,49 @@ impl SaveParticipant {
         let LocalUpload { input, hash, is_final, forwarded } = upload;
         let (size, pushed) = (input.get_size().unwrap_or(0), Cell::new(None));
         let (forwarded, refined) = (Cell::new(forwarded), RefCell::new(None));
+        let unconfirmed = Cell::<Option<OfferedEncoding>>::new(None);
         // The other sites probably hold a content that this node holds.
         let is_pushed =
             |hash| size > self.inline_bytes_max as u64 && !self.holder.has_content((key, hash));
+        let offer = |inserted @ Inserted { content, transfer, .. }: &Inserted,
+                     expects_confirmation| {
+            // An earlier attempt may have announced another result.
+            drop((pushed.take(), unconfirmed.take()));
+            let (started, encoded) = (refined.take().or(forwarded.take()), transfer.clone());
+            if !self.is_usable_at_other_sites(inserted, key, parent) || !is_pushed(content.hash) {
+                return None;
+            }
+            self.push_sender.offer_encoding(
+                view,
+                key,
+                *content,
+                encoded,
+                started,
+                expects_confirmation,
+            )
+        };
         let announce = |announcement: Announcement| match announcement {
             Announcement::Prefix(prefix) => {
-                let plan = PushPlan { key, base: parent, size, upload: None };
+                let plan =
+                    PushPlan { key, base: parent, size, upload: None, expects_confirmation: false };
                 let mut refined = refined.borrow_mut();
                 if refined.is_none() && hash.is_some_and(is_pushed) {
                     *refined = Some(self.push_sender.start_push(view, plan));
                 }
                 refined.iter().for_each(|push| push.extend_to(prefix.clone()));
             }
-            Announcement::Result(inserted @ Inserted { content, transfer }) => {
-                let started = refined.take().or(forwarded.take());
-                let finish_push = || {
-                    self.push_sender.push_encoding(view, key, *content, transfer.clone(), started)
-                };
-                let is_usable = self.is_usable_at_other_sites(inserted, key, parent);
-                pushed.set((is_usable && is_pushed(content.hash)).then(finish_push).flatten());
+            Announcement::Result(inserted) => {
+                pushed.set(offer(inserted, false).and_then(|offered| offered.finish(None)));
             }
+            Announcement::Unconfirmed(inserted) => unconfirmed.set(offer(inserted, true)),
         };
         let origin = if is_final { Origin::IncrementalEncoder } else { Origin::Client };
         let request = InsertRequest { key, parent, expected_hash: hash, input };
         let inserted = self.store.insert_content(request, |store, request| {
             store.insert_and_announce(request, origin, &announce)
         })?;
-        Ok((inserted, pushed.take()))
+        let confirmed =
+            unconfirmed.take().and_then(|offered| offered.finish(inserted.confirmation));
+        Ok((inserted, confirmed.or(pushed.take())))
     }
 }

@@ -272,7 +272,13 @@ impl SaveCoordinator {
             _ => return None,
         };
         let upload = Some(PushedUpload { is_raw: format == BodyFormat::Raw, expected_hash });
-        let plan = PushPlan { key, base: base.map(|base| base.hash), size, upload };
+        let plan = PushPlan {
+            key,
+            base: base.map(|base| base.hash),
+            size,
+            upload,
+            expects_confirmation: false,
+        };
         JobContext::get_current().raise_size(base.map_or(length.unwrap_or(0), |_| size));
         (size > self.inline_bytes_max as u64 && size <= CONTENT_BYTES_MAX)
             .then(|| self.push_sender.open_upload_stream(plan))

@@ -25,7 +25,7 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Format version 1, kind 2.
 const TAG: u8 = 0x12;
 const ENTRY_BYTES: usize = 12;
-const BLOCK_BITS_MIN: u32 = 8;
+pub(crate) const BLOCK_BITS_MIN: u32 = 8;
 const BLOCK_BITS_MAX: u32 = WINDOW_BYTES.ilog2();
 const BLOCK_COUNT_MAX: u64 = 1 << 21;
 pub const SIGNATURE_BYTES_MAX: usize = 32 << 20;

@@ -76,6 +76,9 @@ pub struct StatusReply {
     /// The contents that failed verification, repaired ones included.
     #[serde(default)]
     pub damage_detection_count: u64,
+    /// The contents that were stored on the first site's rebuild, and that no second site has rebuilt yet.
+    #[serde(default)]
+    pub deferred_rebuild_count: u64,
     /// The contents that this node should hold and has yet to fetch.
     pub missing_count: u64,
     pub fetched_count: u64,

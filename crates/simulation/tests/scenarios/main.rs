@@ -3,6 +3,7 @@
 
 mod availability;
 mod compressed;
+mod confirmations;
 mod dead_node;
 mod deadlines;
 mod depot_log;

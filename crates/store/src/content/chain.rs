@@ -11,6 +11,7 @@ use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{Content, ContentHash, StorageKey};
 
 use super::damage::is_damage;
+use super::policy::Candidate;
 use super::record::{ContentId, Entry};
 use super::{ContentInfo, ContentStore};
 use crate::{Blob, Result, StoreError};
@@ -83,6 +84,15 @@ impl StoredChain {
     /// Returns the rank of a link, or its depth if a record of format version 1 understates that.
     pub fn get_rank(&self, link_index: usize) -> u8 {
         self.entries[link_index].header.rank.max(self.get_depth() - link_index as u8)
+    }
+
+    /// Returns the links as bases of a new content.
+    pub fn list_candidates(&self) -> Vec<Candidate> {
+        let create_candidate = |(link_index, entry): (usize, &Entry)| Candidate {
+            rank: self.get_rank(link_index),
+            stored_bytes: entry.header.stored_bytes,
+        };
+        self.entries.iter().enumerate().map(create_candidate).collect()
     }
 
     /// Returns whether every record was read whole and checked.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use deltastore_delta::{
     DeltaError, PART_BYTES, PartHasher, ReadAt, SignatureBuilder, hash_part, with_part_buffer,
 };
+use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{ContentHash, StorageKey};
 use deltastore_scheduler::{map_in_parallel, run_both};
 use parking_lot::Mutex;
@@ -214,6 +215,17 @@ impl ContentStore {
             _ => {}
         }
         self.caches.prepare_buffer(content.size);
+        Ok(())
+    }
+
+    /// Prepares a content as the base of `insert_confirmed`, which only reads its links. On a full
+    /// chain, that insert has to choose another base and rebuild.
+    pub fn prepare_links(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
+        match self.load_base_chain(key, hash)? {
+            Some(chain) if chain.get_rank(0) == CHAIN_DEPTH_MAX => self.prepare_base(key, hash)?,
+            Some(chain) => self.load_cold_attachments(&chain, 0),
+            None => {}
+        }
         Ok(())
     }
 

@@ -14,12 +14,12 @@ use super::tokens::admits_token_delta;
 use super::{ContentInput, ContentStore, Encoded, InsertRequest};
 use crate::{Blob, Result, StoreError};
 
-/// A client's snapshot may exceed the size by the size divided by this.
-const SNAPSHOT_OVERHEAD_DIVISOR: u64 = 256;
+/// A client's encoding may exceed the size by the size divided by this.
+const ENCODING_OVERHEAD_DIVISOR: u64 = 256;
 /// A client's token delta that is longer than the size divided by this is encoded again.
 const KEPT_TOKEN_DELTA_DIVISOR: u64 = 2;
-/// A client's snapshot of a larger content is kept. Its delta is refined, which reads only the ranges
-/// that changed.
+/// A client's encoding of a larger content is kept. A block-level delta is refined, which reads only the
+/// ranges that changed.
 const KEPT_BYTES_MIN: u64 = 4 << 20;
 const SAMPLE_COUNT: u64 = 8;
 const SAMPLE_BYTES: usize = 16 << 10;
@@ -57,8 +57,8 @@ impl<'a> Input<'a> {
 }
 
 pub struct Received<'a> {
-    base: Option<ContentHash>,
-    blob: &'a Blob,
+    pub base: Option<ContentHash>,
+    pub blob: &'a Blob,
     pub encoding: Arc<Encoding>,
 }
 
@@ -78,7 +78,7 @@ impl<'a> Received<'a> {
 /// The encoding in an insert, if it is worth more than the bytes that it describes.
 pub struct ReceivedEncoding<'a> {
     pub staged: StagedEncoding<'a>,
-    /// False for a client's delta, whose block-level matches leave unchanged bytes around each edit.
+    /// False for a client's plain delta, which may be refined or become a token delta.
     pub is_final: bool,
     pub origin: Origin,
 }
@@ -129,6 +129,13 @@ fn is_compressible(blob: &Blob) -> Result<bool> {
     Ok(compressed_bytes * 8 < sample_bytes * 7)
 }
 
+/// Returns whether the maker of an encoding has compressed it, which nothing obliges a client to do.
+pub(super) fn is_compressed(blob: &Blob, size: u64) -> Result<bool> {
+    // The window heads that make up a very short encoding are always compressible.
+    let (length, overhead_bytes) = (blob.get_length(), size / ENCODING_OVERHEAD_DIVISOR);
+    Ok(length <= overhead_bytes || length <= size + overhead_bytes && !is_compressible(blob)?)
+}
+
 impl ContentStore {
     /// Hashes the input. Also returns the received encoding, unless the content is encoded again.
     ///
@@ -172,12 +179,13 @@ impl ContentStore {
             assumed_hash.filter(|_| is_kept && size > self.options.inline_bytes_max as u64);
         let target = create_target(request, source, assumed_hash, &self.caches)?;
         let (blob, is_verified) = (received.blob.clone(), assumed_hash.is_none());
-        let staged = StagedEncoding { base, blob, encoding, is_verified };
+        let is_from_client = origin == Origin::Client;
+        let staged = StagedEncoding { base, blob, encoding, is_verified, is_from_client };
         let is_final = origin != Origin::Client || base.is_none() || is_token_delta;
         Ok((target, is_kept.then_some(ReceivedEncoding { staged, is_final, origin })))
     }
 
-    /// A small content is cheap to encode again, and nothing obliges a client to compress.
+    /// A small content is cheap to encode again.
     fn is_worth_keeping(&self, received: &Received, base: Option<Base>) -> Result<bool> {
         let (size, length) = (received.encoding.get_target_size(), received.blob.get_length());
         if let Some(base) = base.filter(|_| received.encoding.is_token_delta()) {
@@ -187,10 +195,6 @@ impl ContentStore {
         if size <= self.options.reencode_size_max.min(KEPT_BYTES_MIN) {
             return Ok(false);
         }
-        // The window heads that make up a very short snapshot are always compressible.
-        let overhead_bytes = size / SNAPSHOT_OVERHEAD_DIVISOR;
-        Ok(received.base.is_some()
-            || length <= overhead_bytes
-            || length <= size + overhead_bytes && !is_compressible(received.blob)?)
+        Ok(received.base.is_some() || is_compressed(received.blob, size)?)
     }
 }

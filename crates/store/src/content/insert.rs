@@ -1,12 +1,15 @@
 //! Inserts: chooses the stored form of a content, and the encoding for other sites.
 
-use deltastore_delta::{EncodeSummary, Encoding, convert_to_snapshot, refine_delta};
+use deltastore_delta::{
+    EncodeSummary, Encoding, convert_to_snapshot, measure_copies, refine_delta,
+};
 
 use super::cache::CacheItem;
 use super::chain::{ATTEMPT_COUNT_MAX, StoredChain, create_contention_error};
+use super::confirmation::Confirmation;
 use super::damage::is_damage;
-use super::input::{Input, Origin, ReceivedEncoding};
-use super::policy::{Candidate, Selection};
+use super::input::{Input, Origin, ReceivedEncoding, is_compressed};
+use super::policy::Selection;
 use super::staging::{Base, Precondition, StagedEncoding, Target};
 use super::unfolded::exceeds_work_limit;
 use super::{Announcement, ContentStore, InsertRequest, Inserted};
@@ -21,7 +24,8 @@ impl ContentStore {
     /// after the next `sync`.
     ///
     /// A content that is present is verified instead, and stored again if it is damaged.
-    /// An encoded input is taken to be a client's: it is refined or encoded again.
+    /// An encoded input is taken to be a client's: unless it is as short as this store would make it, it is
+    /// refined or encoded again.
     /// The error is `MissingBase` if its base is absent or damaged.
     pub fn insert(&self, request: InsertRequest) -> Result<Inserted> {
         self.insert_and_announce(request, Origin::Client, &|_| ())
@@ -102,8 +106,18 @@ impl ContentStore {
             return Ok(None);
         }
         let transfer = self.stage_parent_delta(&target, received, parent, announce)?;
-        let inserted = Inserted { content: target.content, transfer: transfer.get_encoded() };
-        announce(Announcement::Result(&inserted));
+        let mut inserted = Inserted {
+            content: target.content,
+            transfer: transfer.get_encoded(),
+            confirmation: None,
+        };
+        // Such a transfer is the stored form, so the insert succeeds only by rebuilding it.
+        if transfer.is_from_client && previous.is_none() && transfer.fits_on_base() {
+            announce(Announcement::Unconfirmed(&inserted));
+            inserted.confirmation = Confirmation::describe_delta(&transfer, target.content.hash)?;
+        } else {
+            announce(Announcement::Result(&inserted));
+        }
         if let Some(previous) = previous
             && self.is_intact(&target, previous)?
         {
@@ -143,9 +157,15 @@ impl ContentStore {
             }
             Some(delta) if is_final => return Ok(delta),
             Some(delta) => {
-                self.choose_delta(target, base, &delta.encoding, &options, |is_chosen| {
-                    let (base_view, plain) =
-                        (chain.open_view(0, target.work_bytes_max)?, &delta.encoding);
+                let plain = &delta.encoding.clone();
+                self.choose_delta(target, base, plain, &options, |is_chosen| {
+                    let copies = measure_copies(plain, chain.get_content(0).size)?;
+                    if !copies.are_block_aligned && is_compressed(&delta.blob, target.content.size)?
+                    {
+                        summary.copied_bytes = copies.byte_count;
+                        return Ok(delta);
+                    }
+                    let base_view = chain.open_view(0, target.work_bytes_max)?;
                     let announce_prefix: &dyn Fn(_) =
                         &|prefix| announce(Announcement::Prefix(prefix));
                     let announce = is_chosen.then_some(announce_prefix);
@@ -221,11 +241,7 @@ impl ContentStore {
         delta: StagedEncoding<'a>,
     ) -> Result<Option<StagedEncoding<'a>>> {
         let Some(Base { chain, .. }) = delta.base else { return Ok(None) };
-        let create_candidate = |link_index: usize| Candidate {
-            rank: chain.get_rank(link_index),
-            stored_bytes: chain.entries[link_index].header.stored_bytes,
-        };
-        let candidates: Vec<_> = (0..chain.entries.len()).map(create_candidate).collect();
+        let candidates = chain.list_candidates();
         let (size, delta_bytes) = (target.content.size, delta.blob.get_length());
         let selection = Selection { candidates: &candidates, size, delta_bytes };
         let estimate_sizes = |option_count: usize| -> Result<_> {

@@ -6,10 +6,12 @@
 //! |-----------------------------|---------------------------------------------------|
 //! | `C` storage key             | `KeyState`                                        |
 //! | `C` storage key hash prefix | `IndexValue`                                      |
+//! | `D` storage key hash prefix | empty: the content's rebuild is deferred          |
 //! | `E`                         | the address of the last tombstone, until erasure  |
 //! | `G` segment start           | the number of garbage bytes in that segment       |
 //! | `L`                         | empty: the replay in progress has skipped damage  |
 //! | `M` name                    | `Metadata`                                        |
+//! | `N`                         | the number of `D` keys                            |
 //! | `O` attachment id           | empty: the attachment is obsolete                 |
 //! | `P` storage key hash prefix | empty: the content is purged                      |
 //! | `R`                         | the address up to which recompression has run     |
@@ -26,10 +28,12 @@ use crate::log::Appended;
 use crate::{Result, StoreError};
 
 pub const CONTENT_TAG: u8 = b'C';
+pub const DEFERRED_TAG: u8 = b'D';
 pub const ERASURE_KEY: &[u8] = b"E";
 pub const GARBAGE_TAG: u8 = b'G';
 pub const LOSS_KEY: &[u8] = b"L";
 pub const METADATA_TAG: u8 = b'M';
+pub const DEFERRED_COUNT_KEY: &[u8] = b"N";
 pub const OBSOLETE_TAG: u8 = b'O';
 pub const TOMBSTONE_TAG: u8 = b'P';
 pub const RECOMPRESSION_KEY: &[u8] = b"R";
@@ -64,8 +68,16 @@ impl ContentId {
     }
 
     pub fn encode_tombstone_key(self) -> [u8; CONTENT_KEY_BYTES] {
+        self.encode_tagged_key(TOMBSTONE_TAG)
+    }
+
+    pub fn encode_deferred_key(self) -> [u8; CONTENT_KEY_BYTES] {
+        self.encode_tagged_key(DEFERRED_TAG)
+    }
+
+    fn encode_tagged_key(self, tag: u8) -> [u8; CONTENT_KEY_BYTES] {
         let mut index_key = self.encode_index_key();
-        index_key[0] = TOMBSTONE_TAG;
+        index_key[0] = tag;
         index_key
     }
 
@@ -76,6 +88,10 @@ impl ContentId {
 
     pub fn decode_tombstone_key(index_key: &[u8]) -> Option<Self> {
         Self::decode_tagged_key(TOMBSTONE_TAG, index_key)
+    }
+
+    pub fn decode_deferred_key(index_key: &[u8]) -> Option<Self> {
+        Self::decode_tagged_key(DEFERRED_TAG, index_key)
     }
 
     fn decode_tagged_key(tag: u8, index_key: &[u8]) -> Option<Self> {
@@ -110,24 +126,32 @@ pub struct Attachment {
 }
 
 /// One byte, of which format version 1 uses only bit 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "u8", into = "u8")]
 pub struct Flags {
     pub is_recompressed: bool,
     /// Whether every dependant has a greater rank. Format version 1 stored the depth at the time of
     /// the insert, which is not greater if the chain had been shortened before.
     pub has_strict_rank: bool,
+    /// Whether it was stored on another node's `Confirmation`, without a rebuild.
+    pub is_confirmed: bool,
 }
 
 impl From<u8> for Flags {
     fn from(bits: u8) -> Self {
-        Self { is_recompressed: bits & 1 != 0, has_strict_rank: bits & 2 != 0 }
+        Self {
+            is_recompressed: bits & 1 != 0,
+            has_strict_rank: bits & 2 != 0,
+            is_confirmed: bits & 4 != 0,
+        }
     }
 }
 
 impl From<Flags> for u8 {
     fn from(flags: Flags) -> Self {
-        Self::from(flags.is_recompressed) | Self::from(flags.has_strict_rank) << 1
+        Self::from(flags.is_recompressed)
+            | Self::from(flags.has_strict_rank) << 1
+            | Self::from(flags.is_confirmed) << 2
     }
 }
 
@@ -322,7 +346,7 @@ mod tests {
         ordinal: 4,
         base: Some([5; PREFIX_BYTES]),
         rank: 6,
-        flags: Flags { is_recompressed: false, has_strict_rank: true },
+        flags: Flags { is_recompressed: false, has_strict_rank: true, is_confirmed: false },
         stored_bytes: 2,
         attachment: None,
     };

@@ -105,9 +105,17 @@ impl<'a> Update<'a> {
     fn prepare_content(&mut self, id: ContentId, header: &Header) -> Result<()> {
         let index = &self.storage.index;
         let previous = read_value::<IndexValue>(index, &id.encode_index_key())?;
-        if let Some(entry) = previous.and_then(|value| value.into_entry(id)) {
+        let previous = previous.and_then(|value| value.into_entry(id));
+        if let Some(entry) = previous {
             self.discard_entry(&entry)?;
             self.replaced_attachment = entry.header.attachment;
+        }
+        // A record that compaction has moved is not rebuilt again.
+        let is_deferred = header.flags.is_confirmed && previous.is_none();
+        if is_deferred && index.get(&id.encode_deferred_key())?.is_none() {
+            let count: u64 = read_value(index, DEFERRED_COUNT_KEY)?.unwrap_or(0);
+            self.batch.put(&id.encode_deferred_key(), &[]);
+            self.batch.put(DEFERRED_COUNT_KEY, &encode_value(&(count + 1)));
         }
         let state_key = encode_state_key(id.key);
         let mut state = read_value::<KeyState>(index, &state_key)?.unwrap_or_default();

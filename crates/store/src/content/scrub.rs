@@ -3,7 +3,8 @@
 //! 1. It checks every stored byte against its checksum, in the order in which they were written,
 //!    and replaces the damaged tombstones.
 //! 2. It checks that every content's record and base exist, and rebuilds the contents that were
-//!    written since the previous cycle, and a share of the older ones.
+//!    written since the previous cycle, and a share of the older ones. New contents that were stored
+//!    on a confirmation are left to `deferred`.
 //! 3. It checks the index.
 //!
 //! A content that once rebuilt from the disk still does if it passes the first two checks.
@@ -64,7 +65,7 @@ struct RebuildSchedule {
 impl RebuildSchedule {
     /// The contents of one key are due together, so that they share the reads of their links.
     fn is_due(self, entry: &Entry) -> bool {
-        entry.address >= self.rebuilt_end
+        entry.address >= self.rebuilt_end && !entry.header.flags.is_confirmed
             || (u64::from(entry.id.key.0[6]) + self.cycle_number)
                 .is_multiple_of(REBUILD_CYCLE_COUNT)
     }

@@ -14,6 +14,7 @@ use deltastore_model::{Content, ContentHash};
 use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
 use super::head::LoadedContent;
+use super::policy::Selection;
 use super::record::{ContentId, Entry, Flags, Header, IndexValue, get_hash_suffix};
 use super::spool::{Attachment, Spool, SpoolWriter};
 use super::{ContentStore, Encoded};
@@ -65,6 +66,8 @@ pub struct StagedEncoding<'a> {
     pub encoding: Arc<Encoding>,
     /// Whether the target was rebuilt from it.
     pub is_verified: bool,
+    /// Whether these very bytes came from a client.
+    pub is_from_client: bool,
 }
 
 impl StagedEncoding<'_> {
@@ -77,9 +80,18 @@ impl StagedEncoding<'_> {
         self.base.map_or(0, |base| base.chain.entries.len() - base.link_index)
     }
 
+    /// Returns whether the policy stores this delta against its base as it is.
+    pub fn fits_on_base(&self) -> bool {
+        self.base.is_some_and(|Base { chain, link_index }| {
+            let (size, delta_bytes) = (self.encoding.get_target_size(), self.blob.get_length());
+            Selection { candidates: &chain.list_candidates(), size, delta_bytes }
+                .is_allowed(link_index, delta_bytes)
+        })
+    }
+
     /// Fails if a read without caches would decode more than `work_bytes_max`. The chain is traced
     /// only if this link may need more than its share of that, or reorders a content of several parts.
-    fn check_read_work(&self, work_bytes_max: u64) -> Result<()> {
+    pub fn check_read_work(&self, work_bytes_max: u64) -> Result<()> {
         let Some(Base { chain, link_index }) = self.base else { return Ok(()) };
         let access = self.encoding.measure_base_access()?;
         if access.frame_bytes > work_bytes_max / u64::from(CHAIN_DEPTH_MAX)
@@ -134,7 +146,10 @@ impl ContentStore {
         let result = write(&mut writer)?;
         let blob = writer.spool.finish()?;
         let encoding = Arc::new(Encoding::open(Arc::new(blob.clone()))?);
-        Ok((StagedEncoding { base, blob, encoding, is_verified: false }, result))
+        Ok((
+            StagedEncoding { base, blob, encoding, is_verified: false, is_from_client: false },
+            result,
+        ))
     }
 
     /// Encodes `target` against `base`, or as a snapshot. The summary is that of the plain
@@ -191,7 +206,7 @@ impl ContentStore {
     }
 
     /// Returns `staged` as the log takes it: in memory if it is short, else as an attachment.
-    fn localize_encoding<'a>(
+    pub(super) fn localize_encoding<'a>(
         &self,
         staged: StagedEncoding<'a>,
     ) -> Result<(StagedEncoding<'a>, Option<Attachment>)> {
@@ -213,7 +228,7 @@ impl ContentStore {
     }
 
     /// Verifies and stores `staged`. Returns false, and stores nothing, if `precondition` no longer
-    /// holds. This is the only way into the store, so it enforces the depth limit.
+    /// holds.
     pub(super) fn publish_encoding(
         &self,
         target: &Target,
@@ -221,12 +236,6 @@ impl ContentStore {
         precondition: Precondition,
         is_recompressed: bool,
     ) -> Result<bool> {
-        let (depth, (rank, has_strict_rank)) =
-            (staged.get_depth(), staged.get_rank(precondition.previous));
-        assert!(
-            depth.max(rank.into()) <= CHAIN_DEPTH_MAX.into(),
-            "a staged encoding has depth={depth} and rank={rank}"
-        );
         let (staged, attachment) = self.localize_encoding(staged)?;
         let is_cached = !is_recompressed && self.caches.keeps_head(target.content.size);
         staged.check_read_work(target.work_bytes_max)?;
@@ -239,6 +248,40 @@ impl ContentStore {
             }
             None => (self.verify_encoding(target, &staged, is_cached)?, None),
         };
+        let (id, content) = (target.id, target.content);
+        let flags = Flags { is_recompressed, ..Flags::default() };
+        let Some(entry) =
+            self.append_encoding((id, content), &staged, attachment, precondition, flags)?
+        else {
+            return Ok(false);
+        };
+        let signature = signature.as_ref().or(target.signature.as_ref());
+        if let Some(signature) = signature.and_then(SignatureBuilder::finish) {
+            let key = entry.get_cache_key(CacheItem::Signature);
+            self.caches.items.insert_item(key, Bytes::from(signature));
+        }
+        if let Some(bytes) = bytes {
+            self.caches.insert_whole(id, Part { content, depth: entry.header.rank, bytes });
+        }
+        Ok(true)
+    }
+
+    /// Stores the result of `localize_encoding`. Returns `None` if the caller needs another attempt.
+    /// This is the only way into the store, so it enforces the depth limit.
+    pub(super) fn append_encoding(
+        &self,
+        (id, content): (ContentId, Content),
+        staged: &StagedEncoding,
+        attachment: Option<Attachment>,
+        precondition: Precondition,
+        flags: Flags,
+    ) -> Result<Option<Entry>> {
+        let (depth, (rank, has_strict_rank)) =
+            (staged.get_depth(), staged.get_rank(precondition.previous));
+        assert!(
+            depth.max(rank.into()) <= CHAIN_DEPTH_MAX.into(),
+            "a staged encoding has depth={depth} and rank={rank}"
+        );
         let attachment = match attachment {
             Some(Attachment { mut writer, checksum, .. }) => {
                 // See `check_trailer`.
@@ -246,29 +289,28 @@ impl ContentStore {
                 Some((self.storage.log.sync_attachment(writer)?, checksum))
             }
             // A repair or a purge replaces a record, whose space is then released.
-            None if precondition.previous.is_some() && !is_recompressed => None,
+            None if precondition.previous.is_some() && !flags.is_recompressed => None,
             None => {
                 let length = staged.blob.get_length();
                 self.inline_reserve.check_append(self.storage.log.get_end(), length)?;
                 None
             }
         };
-        let id = target.id;
         let writer = self.storage.lock_writer()?;
         let previous = self.storage.get_index_value(id)?;
         if (self.storage.get_epoch(), previous) != (precondition.epoch, precondition.previous) {
-            return Ok(false);
+            return Ok(None);
         }
         let header = Header {
-            hash_suffix: get_hash_suffix(target.content.hash),
-            size: target.content.size,
+            hash_suffix: get_hash_suffix(content.hash),
+            size: content.size,
             ordinal: match previous {
                 Some(previous) => previous.get_ordinal(),
                 None => self.storage.get_key_state(id.key)?.next_ordinal,
             },
             base: staged.base.map(|base| base.get_entry().id.prefix),
             rank,
-            flags: Flags { is_recompressed, has_strict_rank },
+            flags: Flags { has_strict_rank, ..flags },
             stored_bytes: staged.blob.get_length(),
             attachment: None,
         };
@@ -284,18 +326,7 @@ impl ContentStore {
             self.evict_key(id.key);
         }
         self.caches.remove_chain(id);
-        if !self.check_written_record(&entry, precondition.epoch)? {
-            return Ok(false);
-        }
-        let signature = signature.as_ref().or(target.signature.as_ref());
-        if let Some(signature) = signature.and_then(SignatureBuilder::finish) {
-            let key = entry.get_cache_key(CacheItem::Signature);
-            self.caches.items.insert_item(key, Bytes::from(signature));
-        }
-        if let Some(bytes) = bytes {
-            self.caches.insert_whole(id, Part { content: target.content, depth: rank, bytes });
-        }
-        Ok(true)
+        Ok(self.check_written_record(&entry, precondition.epoch)?.then_some(entry))
     }
 
     /// Reads the record back. If it is damaged, or has been moved or lost since, the caller's next

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cache::ContentCache;
 use super::chain::convert_input_error;
+use super::confirmation::Confirmation;
 use crate::{Blob, Result};
 
 #[derive(Clone, Debug)]
@@ -126,6 +127,8 @@ pub struct Inserted {
     /// What to send to other sites, whatever form was stored: the delta against the parent if the
     /// parent is held and shares bytes with the content, else a snapshot.
     pub transfer: Encoded,
+    /// Set if `transfer` is a client's delta, from which the insert has rebuilt the content.
+    pub confirmation: Option<Confirmation>,
 }
 
 /// What an insert can pass on to other sites before it has verified anything.
@@ -135,6 +138,8 @@ pub enum Announcement<'a> {
     /// The result. Its hash may be false, the insert may still fail, and a repeated attempt
     /// announces again.
     Result(&'a Inserted),
+    /// Like `Result`, and the insert returns a confirmation of that transfer unless it fails.
+    Unconfirmed(&'a Inserted),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +160,8 @@ pub struct ContentStatistics {
     pub logical_bytes: u64,
     pub content_count: u64,
     pub damaged_count: u64,
+    /// The contents that were stored on a confirmation, and await their rebuild from a disk.
+    pub deferred_rebuild_count: u64,
     /// Bytes written by compaction and recompression since `open`.
     pub rewritten_bytes: u64,
     /// Bytes rebuilt for reads and verifications since `open`.
@@ -171,6 +178,7 @@ impl std::iter::Sum for ContentStatistics {
             logical_bytes: sum.logical_bytes + item.logical_bytes,
             content_count: sum.content_count + item.content_count,
             damaged_count: sum.damaged_count + item.damaged_count,
+            deferred_rebuild_count: sum.deferred_rebuild_count + item.deferred_rebuild_count,
             rewritten_bytes: sum.rewritten_bytes + item.rewritten_bytes,
             rebuilt_bytes: sum.rebuilt_bytes + item.rebuilt_bytes,
             disk_read_bytes: sum.disk_read_bytes + item.disk_read_bytes,

@@ -219,7 +219,7 @@ fn a_cached_head_does_not_hide_a_damaged_link_from_an_insert() {
 fn a_refined_delta_is_announced_while_it_is_written() {
     let (store, versions) = (create_store(), create_history(9, SIZE, 2));
     store.insert_raw(None, &versions[0]);
-    let delta = encode_content(Some(&versions[0]), &versions[1]);
+    let delta = encode_block_delta(&versions[0], &versions[1]);
     let announced = std::cell::RefCell::new(Vec::new());
     let announce = |announcement: Announcement| match announcement {
         Announcement::Prefix(blob) => {
@@ -228,6 +228,7 @@ fn a_refined_delta_is_announced_while_it_is_written() {
         Announcement::Result(inserted) => {
             assert!(inserted.transfer.blob.as_slice() == Some(&announced.borrow()[..]));
         }
+        Announcement::Unconfirmed(_) => panic!("the store made this delta"),
     };
     store
         .insert_and_announce(

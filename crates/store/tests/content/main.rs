@@ -3,6 +3,7 @@
 mod blob;
 mod chains;
 mod concurrency;
+mod confirmations;
 mod damage;
 mod disk_faults;
 mod full_disk;

@@ -3,7 +3,10 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use deltastore_delta::{Chain, EncodeOptions, Encoding, ReadAt, encode_delta, encode_snapshot};
+use deltastore_delta::{
+    Chain, EncodeOptions, Encoding, ReadAt, Signature, encode_delta, encode_from_signature,
+    encode_snapshot, write_signature,
+};
 use deltastore_model::{ContentHash, StorageKey};
 use deltastore_runtime::MemoryDisk;
 use deltastore_store::cache::ContentCache;
@@ -177,6 +180,15 @@ pub fn encode_content(base: Option<&[u8]>, target: &[u8]) -> Encoded {
         None => encode_snapshot(&target, &options, &mut output).unwrap(),
     };
     Encoded { base: base.map(compute_hash), blob: output.into() }
+}
+
+/// Encodes like a client that has only the signature of `base`.
+pub fn encode_block_delta(base: &[u8], target: &[u8]) -> Encoded {
+    let (mut signature, mut delta) = (Vec::new(), Vec::new());
+    write_signature(&base, &mut signature).unwrap();
+    let signature = Signature::parse(&signature).unwrap();
+    encode_from_signature(&signature, &target, &EncodeOptions::default(), &mut delta).unwrap();
+    Encoded { base: Some(compute_hash(base)), blob: delta.into() }
 }
 
 pub fn decode_content(blob: &Blob, base: Option<&[u8]>) -> Vec<u8> {
