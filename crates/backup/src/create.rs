@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
 use deltastore_model::api::{
-    ChangeExportRequest, ContentExportRequest, LogExport, VersionReference, create_purge_prefix,
+    AccessReply, ChangeExportRequest, ContentExportRequest, LogExport, VersionReference,
+    create_purge_prefix,
 };
 use deltastore_model::{
     ChangeId, ChangeRecord, ContentHash, ErrorCode, Layout, Name, Partition, StorageKey, Version,
@@ -150,6 +151,11 @@ impl Run<'_> {
         let copies = others.map(|partition| self.copy_partition(partition));
         let mut pages: Vec<_> =
             copies.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+        if !first_page.1.is_abandoned {
+            // Denials must map through each branch that was created since the first page.
+            let access: AccessReply = self.remote.client.get_json("/v1/access").await?;
+            self.copy_changes(first, access.last_changes.into_iter()).await?;
+        }
         pages.push(first_page);
         self.backup.catalog.sync()?;
         Ok(pages)

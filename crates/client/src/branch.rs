@@ -325,6 +325,7 @@ impl Branch<'_> {
         // A run that is refused must leave no claim, so the checks come first.
         let (mut entries, mut purged_paths) = self.plan_entries(revision).await?;
         self.client.check_unlocked(&self.destination, entries.iter().map(|e| &e.path)).await?;
+        self.client.register_branch(&self.source, &self.destination).await?;
         let claimed = self.claim_destination(revision, is_fixed).await?;
         if claimed != *revision {
             (entries, purged_paths) = self.plan_entries(&claimed).await?;

@@ -1,5 +1,6 @@
 //! The client library: routing, failover and delta transfers.
 
+mod access;
 mod activity;
 mod batch;
 mod binary;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use deltastore_model::api::{UnconfirmedNodes, parse_purge_path};
 use deltastore_model::{FilePath, NodeState, PathPrefix, VersionId};
 use derive_new::new;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -23,8 +23,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// What an announcement gets even if its request has used up `REQUEST_TIMEOUT`.
 const ANNOUNCEMENT_TIMEOUT_MIN: Duration = Duration::from_secs(1);
 
-/// Receives the path of each announced record that is no purge.
-pub type RecordObserver = Box<dyn Fn(&FilePath) + Send + Sync>;
+/// Applies the announced records that are no purges, or returns `None` within a few seconds.
+pub type RecordObserver =
+    Box<dyn Fn(Vec<FilePath>) -> BoxFuture<'static, Option<()>> + Send + Sync>;
 
 /// Names acknowledged files of the system depot. That of a purge has a number. The receiver waits
 /// for the last file: for the given version, whose change has all the files, or else for any.
@@ -38,7 +39,8 @@ impl Request for AnnounceRecords {
     async fn serve(self, announcer: &Arc<Announcer>, _: &Arc<View>) -> Outcome<()> {
         announcer.purged.add_durable(self.0.iter().filter_map(parse_purge_path));
         if let Some(observer) = announcer.observer.get() {
-            self.0.iter().filter(|path| parse_purge_path(path).is_none()).for_each(observer);
+            let paths = self.0.iter().filter(|path| parse_purge_path(path).is_none());
+            observer(paths.cloned().collect()).await.ok_or(Failure::Absent)?;
         }
         let Some(path) = self.0.last() else { return Ok(()) };
         let find_record = async {

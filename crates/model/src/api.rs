@@ -14,6 +14,7 @@
 //! | `GET /metrics` | Prometheus text |
 //! | `GET /v1/openapi.json` | the OpenAPI document |
 
+mod access;
 mod administration;
 mod backups;
 mod changes;
@@ -30,6 +31,7 @@ mod tags;
 mod transfer;
 mod trees;
 
+pub use access::*;
 pub use administration::*;
 pub use backups::*;
 pub use changes::*;

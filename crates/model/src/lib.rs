@@ -18,6 +18,7 @@ mod operation;
 mod origin;
 mod path;
 mod path_range;
+mod path_rights;
 mod path_set;
 mod shelf;
 #[cfg(test)]
@@ -52,8 +53,9 @@ pub use operation::{
     OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE, OperationMark, is_operation_attribute,
 };
 pub use origin::{InheritedFileIds, Origin, ParentFile};
-pub use path::{FilePath, PathPrefix, fold_path};
+pub use path::{FilePath, PathPrefix, fold_path, normalize_text};
 pub use path_range::PathRange;
+pub use path_rights::PathRights;
 pub use path_set::PathSet;
 pub use shelf::ShelfTarget;
 pub use tree_page::{

@@ -1,5 +1,6 @@
 //! File paths and their identity.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::Arc;
 
@@ -24,6 +25,11 @@ pub fn fold_path(text: &str) -> String {
         folded.and_then(|code| char::from_u32(code.get())).unwrap_or(character)
     };
     text.nfc().map(fold_character).collect()
+}
+
+/// Returns `text` in NFC.
+pub fn normalize_text(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() { text.into() } else { text.nfc().collect() }
 }
 
 fn find_syntax_error(text: &str) -> Option<String> {

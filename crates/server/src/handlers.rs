@@ -1,5 +1,6 @@
 //! The handlers of the routes. Each checks the rights to the paths that it touches.
 
+pub mod access;
 pub mod administration;
 pub mod backups;
 mod bases;
@@ -18,6 +19,7 @@ pub mod purges;
 pub mod reads;
 mod rename_conflicts;
 pub mod saves;
+pub mod submit_rules;
 pub mod tag_creation;
 pub mod tags;
 pub mod tickets;

@@ -165,6 +165,7 @@ fn rename_counter_families(text: &str) -> String {
 }
 
 pub async fn get_metrics(call: &mut Call) -> HandlerResult {
+    call.principal.check_status()?;
     let (service, mut registry) = (&call.service, Registry::with_prefix("deltastore"));
     let status = describe_node(service);
     register_gauges(&mut registry, service, &status);

@@ -11,8 +11,9 @@ use hyper::{Method, StatusCode};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
-    administration, backups, batches, changes, claims, downloads, listings, locks, patterns, polls,
-    purges, reads, saves, tag_creation, tags, tickets, tokens, tree_pages, trees, uploads,
+    access, administration, backups, batches, changes, claims, downloads, listings, locks,
+    patterns, polls, purges, reads, saves, tag_creation, tags, tickets, tokens, tree_pages, trees,
+    uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -415,6 +416,35 @@ fn list_administration_routes() -> Vec<Route> {
     ]
 }
 
+fn list_access_routes() -> Vec<Route> {
+    vec![
+        route!(GET "/v1/access", Admin, access::get_access)
+            .with_summary(
+                "List the groups, the access rules and the branches that denials map through",
+            )
+            .with_reply(describe_json::<AccessReply>()),
+        route!(POST "/v1/access", Admin, access::edit_access)
+            .with_summary("Edit groups, access rules and submit policies")
+            .with_headers(&["Idempotency-Key"])
+            .with_request(describe_json::<AccessEditRequest>())
+            .with_reply(describe_json::<RevocationReply>()),
+        route!(GET "/v1/access/check", Read, access::check_access)
+            .with_summary("Get the rules that decide whether a user may read and write a path")
+            .with_query::<AccessCheckQuery>()
+            .with_reply(describe_json::<AccessCheckReply>()),
+        route!(POST "/v1/access/branches", Save, access::map_branch)
+            .with_summary(
+                "Make denials map to a directory that is about to get the copies of a branch",
+            )
+            .with_headers(&["Idempotency-Key"])
+            .with_request(describe_json::<BranchMapping>()),
+        route!(GET "/v1/policies", Read, access::list_policies)
+            .with_summary("List the submit policies at, above and below a prefix")
+            .with_query::<PolicyQuery>()
+            .with_reply(describe_json::<PolicyListReply>()),
+    ]
+}
+
 fn list_purge_and_backup_routes() -> Vec<Route> {
     vec![
         route!(POST "/v1/purges/preview", Admin, purges::preview_purge)
@@ -463,6 +493,7 @@ pub static ROUTES: LazyLock<Vec<Route>> = LazyLock::new(|| {
         list_history_routes,
         list_lock_routes,
         list_administration_routes,
+        list_access_routes,
         list_purge_and_backup_routes,
     ]
     .into_iter()

@@ -15,7 +15,7 @@ use hyper::{HeaderMap, Request};
 use serde::de::DeserializeOwned;
 
 use crate::admission::{Admission, Permit};
-use crate::auth::{ClusterSecret, Principal, Revocations};
+use crate::auth::{AccessState, ClusterSecret, Principal, Revocations};
 use crate::config::Limits;
 use crate::handlers::reads::ChainVerdicts;
 use crate::handlers::tickets::take_ticket;
@@ -51,10 +51,15 @@ pub struct Service {
 /// One authenticated request.
 pub struct Call {
     pub service: Arc<Service>,
+    /// The holder of `token` under the rules of `access`.
     pub principal: Arc<Principal>,
+    pub access: Arc<AccessState>,
+    token: Arc<Principal>,
     pub parts: Parts,
     pub body: RequestBody,
     pub permit: Permit,
+    /// Set once this request has pulled the changes of the other sites.
+    pub remote_pull: tokio::sync::OnceCell<()>,
     /// The offset of the route's parameter in the request's path.
     parameter_offset: usize,
 }
@@ -66,6 +71,23 @@ impl Call {
         percent_encoding::percent_decode_str(text).decode_utf8().map_err(|_| {
             ErrorCode::InvalidPath.with_message(format!("path={text:?} is not encoded UTF-8"))
         })
+    }
+
+    /// Fails if the user has lost a right to read since the request began. A branch that was created
+    /// meanwhile may have given the request denied files.
+    pub async fn confirm_rights(&self) -> Result<()> {
+        let revocations = &self.service.revocations;
+        if self.principal.has_read_denial() {
+            revocations.wait_until_recent().await?;
+        }
+        let access = revocations.access.get_state();
+        if Arc::ptr_eq(&access, &self.access)
+            || access.apply_rules(&self.token).can_read_as(&self.principal)
+        {
+            return Ok(());
+        }
+        Err(ErrorCode::Unavailable
+            .with_message("the access rules changed during the request; retry"))
     }
 
     pub fn get_readable_path(&self) -> Result<FilePath> {
@@ -193,7 +215,7 @@ impl Service {
         };
         let ticket =
             (route.operation == "get_file").then(|| take_ticket(&self.secret, &mut parts.uri));
-        let principal = ticket
+        let token = ticket
             .flatten()
             .unwrap_or_else(|| self.secret.verify_token(find_bearer_token(&parts.headers)?))?;
         if !matches!(route.request, Payload::Empty) {
@@ -205,15 +227,37 @@ impl Service {
             let message = format!("query={query:.200} is invalid: this request has no parameter");
             return Err(create_request_error(message).into());
         }
-        let context = create_context(access, principal.get_user(), &parts.headers)?;
-        let permit = self.admit_request(access, &principal).await?;
+        let context = create_context(access, token.get_user(), &parts.headers)?;
+        let mut permit = self.admit_request(access, &token).await?;
+        let rules = self.revocations.access.get_state();
+        let principal = rules.apply_rules(&token);
+        match access {
+            Access::Save => principal.check_write_any().and_then(|()| permit.admit_save())?,
+            Access::Admin | Access::Recovery => principal.check_admin()?,
+            Access::Monitor | Access::Read => {}
+        }
         if access.checks_fork() {
             self.check_fork_ids(&parts.headers)?;
         }
         let parameter_offset = route.get_fixed_path().len();
         let service = self.clone();
-        let mut call = Call { service, principal, parts, body, permit, parameter_offset };
+        let mut call = Call {
+            service,
+            principal,
+            access: rules,
+            token,
+            parts,
+            body,
+            permit,
+            remote_pull: Default::default(),
+            parameter_offset,
+        };
         let mut result = context.run_async(handler(&mut call)).await;
+        if access == Access::Read
+            && let Err(error) = call.confirm_rights().await
+        {
+            result = Err(error.into());
+        }
         *reply_permit = Some(call.permit);
         if let Ok(response) = &mut result
             && let Some(id) = self.node.get_layout().get_fork_id().filter(|_| access.checks_fork())
@@ -260,11 +304,6 @@ impl Service {
         self.revocations.check_token(&self.node, principal)?;
         if matches!(access, Access::Read | Access::Save) {
             self.node.check_restore()?;
-        }
-        match access {
-            Access::Save => principal.check_write_any().and_then(|()| permit.admit_save())?,
-            Access::Admin | Access::Recovery => principal.check_admin()?,
-            Access::Monitor | Access::Read => {}
         }
         Ok(permit)
     }

@@ -100,8 +100,9 @@ fn start_service(
     let service = Service::new(config.name.clone(), node, secret, config.limits.clone());
     service.node.get_upload_relay().set_handler(Arc::downgrade(&service) as _);
     let observer = Arc::downgrade(&service);
-    service.node.set_record_observer(Box::new(move |path| {
-        observer.upgrade().and_then(|service| service.revocations.insert_path(path));
+    service.node.set_record_observer(Box::new(move |paths| {
+        let service = observer.upgrade();
+        Box::pin(async move { service?.revocations.apply_announcement(&paths).await.ok() })
     }));
     let admission = service.admission.clone();
     tokio::spawn(async move { admission.adapt_forever().await });

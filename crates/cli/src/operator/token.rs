@@ -126,7 +126,15 @@ async fn fetch_identity(cluster: &ClusterDirectory, grant: Grant) -> anyhow::Res
 
 fn create_token(arguments: CreateArguments, context: &Context) -> anyhow::Result<()> {
     let CreateArguments { user, read, write, expires, import, admin, directory } = arguments;
-    let grant = Grant { user, read, write, import, admin, expires: parse_expiry(&expires)? };
+    let grant = Grant {
+        user,
+        read,
+        write,
+        use_rules: false,
+        import,
+        admin,
+        expires: parse_expiry(&expires)?,
+    };
     let reply: TokenReply = match directory {
         Some(directory) => {
             let cluster = ClusterDirectory::open(&directory)?;
@@ -155,7 +163,7 @@ fn fetch_tokens(user: Option<&str>, context: &Context) -> anyhow::Result<Vec<Tok
 }
 
 fn describe_token(token: &TokenDocument) -> String {
-    let Grant { user, read, write, import, admin, expires } = &token.identity.grant;
+    let Grant { user, read, write, use_rules, import, admin, expires } = &token.identity.grant;
     let state = match *expires {
         _ if token.revoked => "revoked".into(),
         Some(time) if time <= Timestamp::now() => "expired".into(),
@@ -165,6 +173,7 @@ fn describe_token(token: &TokenDocument) -> String {
     let mut fields = vec![token.identity.id.clone(), user.clone(), state];
     fields.extend(read.iter().map(|prefix| format!("read={prefix:?}")));
     fields.extend(write.iter().map(|prefix| format!("write={prefix:?}")));
+    fields.extend(use_rules.then(|| "use-rules".into()));
     fields.extend(import.then(|| "import".into()).into_iter().chain(admin.then(|| "admin".into())));
     escape_text(&fields.join("  ")) + "\n"
 }

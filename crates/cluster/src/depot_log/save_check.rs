@@ -182,7 +182,7 @@ impl DepotLog {
         Ok(retry_until(deadline, read).await?.locks)
     }
 
-    async fn is_change_stored(
+    pub async fn is_change_stored(
         &self,
         partition: Partition,
         id: ChangeId,

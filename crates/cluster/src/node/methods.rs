@@ -227,7 +227,20 @@ impl Node {
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,
     ) -> Result<SaveOutcome> {
-        self.coordinator.save_change(header, directives, requests, lock_check).await
+        self.save_if_accepted(header, directives, requests, lock_check, &|_| Ok(())).await
+    }
+
+    /// Like `save_unless_locked`. It then fails as `check_change` does, unless a site that answers has
+    /// stored the change in an earlier attempt.
+    pub async fn save_if_accepted(
+        &self,
+        header: ChangeHeader,
+        directives: LogDirectives,
+        requests: Vec<EntryRequest>,
+        lock_check: Option<LockCheck>,
+        check_change: &(dyn Fn(&deltastore_model::Change) -> Result<()> + Sync),
+    ) -> Result<SaveOutcome> {
+        self.coordinator.save_change(header, directives, requests, lock_check, check_change).await
     }
 
     /// Starts to pass a large upload to its holder, and from there to the other sites, ahead of its

@@ -112,7 +112,10 @@ impl Purges {
             authored_time_us: None,
         };
         let entries = ids.iter().map(create_entry).collect();
-        let saved = self.coordinator.save_change(header, Default::default(), entries, None).await?;
+        let saved = self
+            .coordinator
+            .save_change(header, Default::default(), entries, None, &|_| Ok(()))
+            .await?;
         let saved = saved.expect("only a lock check refuses a save");
         let Version { change_id, entry, .. } = &saved[0].version;
         let number =

@@ -166,6 +166,7 @@ impl SaveCoordinator {
         directives: LogDirectives,
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,
+        check_change: &(dyn Fn(&Change) -> Result<()> + Sync),
     ) -> Result<SaveOutcome> {
         let start_time = Instant::now();
         let mut entries = check_requests(&header, &requests)?;
@@ -246,6 +247,12 @@ impl SaveCoordinator {
                     return Ok(Err(locks));
                 }
             }
+        }
+        if let Err(error) = check_change(&change)
+            && !Box::pin(self.depot_log.is_change_stored(partition, change.get_id(), deadline))
+                .await
+        {
+            return Err(error);
         }
         let record = ChangeRecord { change: Arc::new(change), stamp };
         self.commit_change(record, contents, deadline).await.map(Ok)

@@ -238,6 +238,10 @@ pub struct Grant {
     /// The prefixes that the user may read and write.
     #[serde(default)]
     pub write: Vec<String>,
+    /// Gives the rights of the access rules, limited to `read` and `write` if either has a prefix.
+    /// Without it, the rules can only deny.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub use_rules: bool,
     /// Allows setting the author and time of a save.
     #[serde(default)]
     pub import: bool,
@@ -264,6 +268,10 @@ pub struct Identity {
     /// its signer was told of. Any later one covers the token, whatever `issued` says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub generation: Option<Timestamp>,
+    /// Only in a reply, and only if the access rules make them differ from the prefixes of `grant`.
+    /// In that of a poll, they are valid only under its prefix.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rights: Option<super::EffectiveRights>,
 }
 
 /// By site, the nodes that have not confirmed that they enforce a purge or a revocation. They do so

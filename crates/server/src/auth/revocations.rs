@@ -5,6 +5,7 @@
 //! | `TOKEN_ID` | that token |
 //! | `USER_HASH/TIME_NS/SECRET_ID` | all tokens of a user until that time, and that secret's generations until it |
 //! | `restore-SECRET_ID/TIME_NS/TOKEN_ID/HISTORY/generations` | all tokens of one secret whose time or generation is until that time, or of another history, but that one |
+//! | `access/...` | see `access_log` |
 //!
 //! Only the latest restore counts. Versions up to 0.3.1 wrote no last segment, so their records cover
 //! no generation, and 0.3.0 wrote no `HISTORY`.
@@ -19,7 +20,8 @@ use std::time::Duration;
 
 use deltastore_cluster::{Node, RecordCoverage};
 use deltastore_model::api::{
-    Identity, PAGE_ENTRY_COUNT_DEFAULT, RevocationTimeReply, UnconfirmedNodes, create_purge_prefix,
+    AccessEdit, Identity, PAGE_ENTRY_COUNT_DEFAULT, RevocationTimeReply, UnconfirmedNodes,
+    create_purge_prefix,
 };
 use deltastore_model::{
     Change, ChangeHeader, ChangeRecord, Entry, Error, ErrorCode, FileHeads, FilePath, HistoryId,
@@ -31,6 +33,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::access_log::{AccessLog, list_acknowledged_edits, save_edits};
 use super::records::{find_revocation_time, list_issued_tokens, save_record};
 use super::rights::parse_token_id;
 use super::secret::read_identity;
@@ -47,6 +50,10 @@ const RETRY_INTERVAL_MAX: Duration = Duration::from_millis(500);
 const CLOCK_OFFSET_MAX: SignedDuration = SignedDuration::from_hours(3653 * 24);
 /// The paths in one announcement.
 const ANNOUNCED_PATH_COUNT_MAX: usize = 4096;
+/// A node serves a user with a denial only if it has read its site's records this recently.
+pub const RULES_AGE_MAX: Duration = Duration::from_secs(3);
+/// How long a request waits for a read of the records, or for an edit to reach this site.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const GENERATIONS_SEGMENT: &str = "generations";
 
 /// Returns a time that no signer's clock has chosen. `None` precedes every revocation.
@@ -98,6 +105,7 @@ impl RestoreRevocation {
 
 #[derive(Default)]
 pub struct Revocations {
+    pub access: AccessLog,
     secret_id: String,
     /// The start of the names of the restores that concern this cluster's secret.
     restore_directory: String,
@@ -107,6 +115,8 @@ pub struct Revocations {
     users: RwLock<HashMap<blake3::Hash, UserRevocation>>,
     /// The node's admission epoch when the last complete read of the list began.
     loaded_epoch: watch::Sender<Option<u64>>,
+    /// When that read began.
+    read_time: RwLock<Option<Instant>>,
     load_request: Notify,
     /// When `read_replicas` last ended, and whether any replica answered it.
     last_replica_read: Mutex<Option<(Instant, bool)>>,
@@ -164,6 +174,85 @@ impl Revocations {
             self.load_request.notify_one();
             let _ = loads.changed().await;
         }
+    }
+
+    /// Reads the list until `is_done`, for at most `READ_TIMEOUT`.
+    async fn read_until(&self, is_done: impl Fn() -> bool) -> Result<()> {
+        let mut loads = self.loaded_epoch.subscribe();
+        let read = async {
+            while !is_done() {
+                self.load_request.notify_one();
+                // A failed read sends nothing.
+                let _ = timeout(RETRY_INTERVAL_MAX, loads.changed()).await;
+                if !is_done() {
+                    sleep(RETRY_INTERVAL_MIN).await;
+                }
+            }
+        };
+        timeout(READ_TIMEOUT, read).await.map_err(|_| {
+            ErrorCode::Unavailable.with_message(
+                "this node cannot read the latest access rules; retry, or see `deltastore cluster \
+                 status`",
+            )
+        })
+    }
+
+    /// Waits until a read of the list that began at `time` or later has ended.
+    pub async fn wait_for_read(&self, time: Instant) -> Result<()> {
+        self.read_until(|| *self.read_time.read() >= Some(time)).await
+    }
+
+    /// Waits until the last read is younger than `RULES_AGE_MAX`. While requests arrive, it stays so.
+    pub async fn wait_until_recent(&self) -> Result<()> {
+        let age = self.read_time.read().map_or(Duration::MAX, |time| time.elapsed());
+        if age >= RULES_AGE_MAX {
+            return Box::pin(self.wait_for_read(Instant::now())).await;
+        }
+        if age >= RULES_AGE_MAX / 3 {
+            self.load_request.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Applies the announced `paths`. Those of access edits are read from this site.
+    pub async fn apply_announcement(&self, paths: &[FilePath]) -> Result<()> {
+        paths.iter().for_each(|path| _ = self.insert_path(path));
+        self.read_until(|| self.access.has_edits(paths)).await
+    }
+
+    /// Applies every access edit that any site has acknowledged. Returns the paths whose announcement
+    /// confirms them.
+    pub async fn load_acknowledged_edits(&self, node: &Node) -> Result<Vec<FilePath>> {
+        let paths = list_acknowledged_edits(node).await?;
+        self.apply_announcement(&paths).await.map(|()| paths)
+    }
+
+    /// Saves `edits` at two sites, unless an earlier attempt of `request_id` has. Then it continues like
+    /// `load_acknowledged_edits`.
+    pub async fn edit_access(
+        &self,
+        node: &Node,
+        author: &str,
+        request_id: &str,
+        edits: &[AccessEdit],
+    ) -> Result<Vec<FilePath>> {
+        let paths = self.load_acknowledged_edits(node).await?;
+        let state = self.access.get_state();
+        // An earlier attempt may have reached only one site, so a retry saves an empty edit after it.
+        let edits = if state.has_request(request_id) { &[] } else { edits };
+        if edits.is_empty() && !state.has_request(request_id) {
+            return Ok(paths);
+        }
+        edits.iter().try_for_each(|edit| state.rule_set.check_edit(edit))?;
+        let path = save_edits(node, author, request_id, edits.into()).await?;
+        let load = async {
+            self.apply_announcement(&[path]).await?;
+            self.load_acknowledged_edits(node).await
+        };
+        load.await.map_err(|error| {
+            ErrorCode::OutcomeUnknown
+                .with_message(format!("the edit is stored, but not confirmed: {error}"))
+        })
     }
 
     /// Fails until the list has been read since `node` started, and since its site rejoined.
@@ -425,7 +514,7 @@ impl Revocations {
     }
 
     /// Applies the record `path`, if it is a revocation.
-    pub fn insert_path(&self, path: &FilePath) -> Option<()> {
+    fn insert_path(&self, path: &FilePath) -> Option<()> {
         let name = path.get_system_name()?.strip_prefix(DIRECTORY)?;
         if let Some(name) = name.strip_prefix(&self.restore_directory) {
             let mut latest = self.latest_restore.write();
@@ -444,6 +533,7 @@ impl Revocations {
 
     fn insert_files(&self, files: &[FileHeads]) {
         files.iter().for_each(|file| _ = self.insert_path(file.get_path()));
+        self.access.insert_files(files);
     }
 
     /// Reads the whole list and returns the cursor of later changes.
@@ -460,14 +550,17 @@ impl Revocations {
     ) -> Result<Option<String>> {
         let prefix = create_prefix();
         let Some(mut cursor) = cursor else { return self.read_list(node, &prefix).await };
+        // Only all pages together have each access edit with its ancestors.
+        let mut files = Vec::new();
         loop {
             let Ok(page) = node.list_changes(&prefix, &cursor, PAGE_ENTRY_COUNT_DEFAULT).await
             else {
                 return self.read_list(node, &prefix).await;
             };
-            self.insert_files(&page.files);
+            files.extend(page.files);
             cursor = page.cursor;
             if !page.has_more {
+                self.insert_files(&files);
                 return Ok(Some(cursor));
             }
         }
@@ -477,10 +570,11 @@ impl Revocations {
     pub async fn poll_forever(&self, node: &Arc<Node>, interval: Duration) {
         let (mut cursor, mut retry_interval) = (None, RETRY_INTERVAL_MIN);
         loop {
-            let epoch = Some(node.get_admission_epoch());
+            let (epoch, start_time) = (Some(node.get_admission_epoch()), Instant::now());
             match self.read_changes(node, cursor.take().filter(|_| self.is_current(node))).await {
                 Ok(next_cursor) => {
                     (cursor, retry_interval) = (next_cursor, RETRY_INTERVAL_MIN);
+                    *self.read_time.write() = Some(start_time);
                     if self.loaded_epoch.send_replace(epoch) != epoch {
                         tracing::info!(count = self.ids.read().len(), "loaded the revoked tokens");
                     }

@@ -1,37 +1,35 @@
-//! What a token allows.
+//! What a token allows. Every route asks its `Principal`, whose rights `apply_rules` decides.
 //!
 //! A right ends at a segment boundary: `art` covers the file `art` and everything under `art/`,
 //! but not `artwork/`. The right to write includes the right to read.
 
-use deltastore_model::api::{IGNORE_FILE, Identity, LOCKABLE_FILE};
+use std::sync::Arc;
+
+use deltastore_model::api::{EffectiveRights, IGNORE_FILE, Identity, LOCKABLE_FILE};
 use deltastore_model::limits::AUTHOR_BYTES_MAX;
-use deltastore_model::{Error, ErrorCode, FilePath, PathPrefix, PathRange, PathSet, Result};
+use deltastore_model::{
+    Error, ErrorCode, FilePath, PathPrefix, PathRange, PathRights, PathSet, Result, fold_path,
+};
 
 use super::TokenId;
+use super::rules::UserRules;
 
 /// The holder of a valid token.
 #[derive(Clone, Debug)]
 pub struct Principal {
     pub identity: Identity,
     pub token_id: TokenId,
-    read: Vec<PathPrefix>,
-    write: Vec<PathPrefix>,
+    rights: EffectiveRights,
+    /// `rights.read` as ranges.
+    readable: PathSet,
+    right_depth: usize,
+    /// The rules of the user, once they are applied.
+    rules: Arc<UserRules>,
+    /// Whether they make `rights` differ from the token's prefixes.
+    is_changed_by_rules: bool,
 }
 
-/// Returns whether `right` covers the folded `path`.
-fn covers_path(right: &PathPrefix, path: &str) -> bool {
-    let right = right.as_str();
-    path.strip_prefix(right).is_some_and(|rest| {
-        right.is_empty() || right.ends_with('/') || rest.is_empty() || rest.starts_with('/')
-    })
-}
-
-/// Returns whether `right` covers every path that starts with `prefix`.
-fn covers_prefix(right: &PathPrefix, prefix: &PathPrefix) -> bool {
-    covers_path(right, &format!("{}x", prefix.as_str())) && covers_path(right, prefix.as_str())
-}
-
-fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
+pub fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
     let pairs = left.chars().zip(right.chars()).take_while(|(left, right)| left == right);
     &left[..pairs.map(|(character, _)| character.len_utf8()).sum()]
 }
@@ -55,62 +53,144 @@ pub fn parse_token_id(text: &str) -> Result<TokenId> {
     })
 }
 
+/// Checks the name of a user or a group, which `kind` says.
+pub fn check_name(kind: &str, name: &str) -> Result<()> {
+    if !(1..=AUTHOR_BYTES_MAX).contains(&name.len()) || name.contains(char::is_control) {
+        return Err(ErrorCode::InvalidRequest.with_message(format!(
+            "{kind}={name:?} must have 1 to {AUTHOR_BYTES_MAX} bytes and no control character"
+        )));
+    }
+    Ok(())
+}
+
+fn parse_rights(texts: &[String]) -> Result<PathRights> {
+    let mut rights = PathRights::default();
+    for text in texts {
+        rights.set_value(PathPrefix::parse(text)?.as_str(), true);
+    }
+    Ok(rights)
+}
+
 impl Principal {
+    /// Returns a principal with the rights of the prefixes in `identity`.
     pub fn new(identity: Identity) -> Result<Self> {
-        let user = &identity.grant.user;
-        if !(1..=AUTHOR_BYTES_MAX).contains(&user.len()) || user.contains(char::is_control) {
-            return Err(ErrorCode::InvalidRequest.with_message(format!(
-                "user={user:?} must have 1 to {AUTHOR_BYTES_MAX} bytes and no control character"
-            )));
-        }
-        let parse_prefixes = |texts: &[String]| -> Result<Vec<PathPrefix>> {
-            texts.iter().map(|text| PathPrefix::parse(text)).collect()
+        let grant = &identity.grant;
+        check_name("user", &grant.user)?;
+        let (read, write) = (parse_rights(&grant.read)?, parse_rights(&grant.write)?);
+        let rights = EffectiveRights {
+            read: read.combine_with(&write, |reads, writes| reads || writes),
+            write: write.combine_with(&write, |writes, _| writes),
         };
-        Ok(Self {
-            token_id: parse_token_id(&identity.id)?,
-            read: parse_prefixes(&identity.grant.read)?,
-            write: parse_prefixes(&identity.grant.write)?,
+        let token_id = parse_token_id(&identity.id)?;
+        Ok(Self::from_rights(identity, token_id, rights))
+    }
+
+    fn from_rights(identity: Identity, token_id: TokenId, rights: EffectiveRights) -> Self {
+        let depths = rights.read.list_keys("").map(|(key, _)| key.split_terminator('/').count());
+        Self {
             identity,
-        })
+            token_id,
+            readable: rights.read.to_path_set(),
+            right_depth: depths.max().unwrap_or(0),
+            rights,
+            rules: Arc::default(),
+            is_changed_by_rules: false,
+        }
+    }
+
+    /// Decides the rights of a principal of `new` under the `rules` of its user.
+    pub(super) fn apply_rules(&self, rules: Arc<UserRules>) -> Self {
+        let grant = &self.identity.grant;
+        let has_prefixes = !grant.read.is_empty() || !grant.write.is_empty();
+        let decide = |own: &PathRights, granted: &PathRights, denied: &PathRights| {
+            let allowed = match (grant.use_rules, has_prefixes) {
+                (false, _) => own,
+                (true, false) => granted,
+                (true, true) => &own.combine_with(granted, |own, granted| own && granted),
+            };
+            allowed.combine_with(denied, |allowed, denied| allowed && !denied)
+        };
+        let UserRules { granted, denied, .. } = &*rules;
+        let rights = EffectiveRights {
+            read: decide(&self.rights.read, &granted.read, &denied.read),
+            write: decide(&self.rights.write, &granted.write, &denied.write),
+        };
+        let is_changed_by_rules = grant.use_rules || rights != self.rights;
+        let principal = Self::from_rights(self.identity.clone(), self.token_id, rights);
+        Self { rules, is_changed_by_rules, ..principal }
+    }
+
+    /// Returns the identity for a reply, with the rights under the folded `prefix`.
+    pub fn describe_identity(&self, prefix: &str) -> Identity {
+        let rights = self.is_changed_by_rules.then(|| EffectiveRights {
+            read: self.rights.read.select_prefix(prefix),
+            write: self.rights.write.select_prefix(prefix),
+        });
+        Identity { rights, ..self.identity.clone() }
     }
 
     pub fn get_user(&self) -> &str {
         &self.identity.grant.user
     }
 
-    pub fn list_read_rights(&self) -> impl Iterator<Item = &PathPrefix> {
-        self.read.iter().chain(&self.write)
+    pub fn is_member(&self, group: &str) -> bool {
+        self.rules.groups.contains(group)
+    }
+
+    /// Returns whether a rule denies the user some file, which a new branch could inherit.
+    pub fn has_read_denial(&self) -> bool {
+        self.rules.has_read_denial
+    }
+
+    /// Returns whether `self` may read everything that `other` may.
+    pub fn can_read_as(&self, other: &Self) -> bool {
+        let lost = other.rights.read.combine_with(&self.rights.read, |other, own| other && !own);
+        !lost.contains_any("")
+    }
+
+    fn get_remedy(&self) -> &'static str {
+        match self.is_changed_by_rules {
+            true => "`deltastore access check USER PATH` names the deciding rule",
+            false => "ask an operator for a token with that right",
+        }
     }
 
     fn create_refusal(&self, action: std::fmt::Arguments) -> Error {
-        ErrorCode::Forbidden.with_message(format!(
-            "user={:?} may not {action}; ask an operator for a token with that right",
-            self.get_user()
-        ))
+        let (user, remedy) = (self.get_user(), self.get_remedy());
+        ErrorCode::Forbidden.with_message(format!("user={user:?} may not {action}; {remedy}"))
+    }
+
+    /// Refuses `action` unless the token `has_right`, which no rule can give.
+    fn check_flag(&self, has_right: bool, action: &str) -> Result<()> {
+        has_right.then_some(()).ok_or_else(|| {
+            ErrorCode::Forbidden.with_message(format!(
+                "user={:?} may not {action}; ask an operator for a token with that right",
+                self.get_user()
+            ))
+        })
     }
 
     /// Returns the segments of the longest right. A directory that deep is readable wholly or not at all.
     pub fn get_right_depth(&self) -> usize {
-        let depths =
-            self.list_read_rights().map(|right| right.as_str().split_terminator('/').count());
-        depths.max().unwrap_or(0)
+        self.right_depth
     }
 
     pub fn can_read(&self, path: &FilePath) -> bool {
-        self.list_read_rights().any(|right| covers_path(right, path.get_folded()))
+        self.readable.contains(path.get_folded())
     }
 
     pub fn can_read_all(&self, prefix: &PathPrefix) -> bool {
-        self.list_read_rights().any(|right| covers_prefix(right, prefix))
+        self.rights.read.contains_all(prefix.as_str())
+    }
+
+    /// Returns whether the file or some file in the directory with the folded `path` is readable.
+    pub fn can_read_any(&self, path: &str) -> bool {
+        !self.narrow_ranges(&PathRange::for_segments(path)).is_empty()
     }
 
     /// Returns the readable parts of `ranges`.
     pub fn narrow_ranges(&self, ranges: &[PathRange]) -> Vec<PathRange> {
-        let rights =
-            self.list_read_rights().flat_map(|right| PathRange::for_segments(right.as_str()));
-        rights
-            .flat_map(|right| ranges.iter().filter_map(move |range| range.intersect(&right)))
-            .collect()
+        ranges.iter().flat_map(|range| self.readable.intersect_range(range)).collect()
     }
 
     /// Returns the readable paths under `prefix`. A page must be cut from these alone: filtering it
@@ -122,10 +202,15 @@ impl Principal {
     /// Returns the unreadable ignore and lockable files that govern a readable path under `prefix`,
     /// in order of their folded paths. The user may read their contents, and nothing else of them.
     pub fn list_hidden_pattern_files(&self, prefix: &PathPrefix) -> Vec<FilePath> {
-        let texts = self.identity.grant.read.iter().chain(&self.identity.grant.write);
-        let rights = texts.zip(self.list_read_rights());
+        let (grant, read) = (&self.identity.grant, &self.rights.read);
         let mut paths = Vec::new();
-        for (text, _) in rights.filter(|(_, right)| right.intersect(prefix).is_some()) {
+        for text in grant.read.iter().chain(&grant.write).chain(&self.rules.granted_paths) {
+            let right = PathPrefix::from_folded(&fold_path(text));
+            if right.intersect(prefix).is_none_or(|common| !read.contains_any(common.as_str()))
+                || !self.can_read_any(right.as_str())
+            {
+                continue;
+            }
             for (index, _) in text.match_indices('/') {
                 let parse_path = |name| FilePath::parse(&[&text[..=index], name].concat()).ok();
                 paths.extend([IGNORE_FILE, LOCKABLE_FILE].into_iter().filter_map(parse_path));
@@ -149,7 +234,7 @@ impl Principal {
     /// Parses a path that the user wants to save.
     pub fn parse_writable(&self, text: &str) -> Result<FilePath> {
         let path = FilePath::parse(text)?;
-        if !self.write.iter().any(|right| covers_path(right, path.get_folded())) {
+        if !self.rights.write.contains(path.get_folded()) {
             return Err(self.create_refusal(format_args!("write path={path:?}")));
         }
         Ok(path)
@@ -158,6 +243,9 @@ impl Principal {
     /// A tag name needs the right to write the path of that name.
     pub fn check_tag_name(&self, name: &str) -> Result<()> {
         self.parse_writable(name).map(drop).map_err(|_| {
+            if self.is_changed_by_rules {
+                return self.create_refusal(format_args!("write the path of tag={name:?}"));
+            }
             ErrorCode::Forbidden.with_message(format!(
                 "user={:?} may not use tag={name:?}; choose a name below one of the token's write \
                  prefixes {:?}",
@@ -167,8 +255,14 @@ impl Principal {
         })
     }
 
+    pub fn check_read_all(&self, prefix: &PathPrefix) -> Result<()> {
+        let refuse =
+            || self.create_refusal(format_args!("read all of prefix={:?}", prefix.as_str()));
+        self.can_read_all(prefix).then_some(()).ok_or_else(refuse)
+    }
+
     pub fn check_write_all(&self, prefix: &PathPrefix) -> Result<()> {
-        if !self.write.iter().any(|right| covers_prefix(right, prefix)) {
+        if !self.rights.write.contains_all(prefix.as_str()) {
             let prefix = prefix.as_str();
             return Err(self.create_refusal(format_args!("write all of prefix={prefix:?}")));
         }
@@ -178,32 +272,41 @@ impl Principal {
     /// Refuses a user who can save nothing, before the body that names the paths is read.
     pub fn check_write_any(&self) -> Result<()> {
         let refuse = || self.create_refusal(format_args!("write any path"));
-        (!self.write.is_empty() || self.identity.grant.admin).then_some(()).ok_or_else(refuse)
+        (self.rights.write.contains_any("") || self.identity.grant.admin)
+            .then_some(())
+            .ok_or_else(refuse)
     }
 
     pub fn check_import(&self) -> Result<()> {
-        let refuse = || self.create_refusal(format_args!("set author or time (the import right)"));
-        self.identity.grant.import.then_some(()).ok_or_else(refuse)
+        self.check_flag(self.identity.grant.import, "set author or time (the import right)")
     }
 
     pub fn check_admin(&self) -> Result<()> {
-        let refuse = || self.create_refusal(format_args!("change the cluster (the admin right)"));
-        self.identity.grant.admin.then_some(()).ok_or_else(refuse)
+        self.check_flag(self.identity.grant.admin, "change the cluster (the admin right)")
+    }
+
+    pub fn check_status(&self) -> Result<()> {
+        let grant = &self.identity.grant;
+        let is_allowed = grant.admin || self.rules.may_see_status.unwrap_or(!grant.use_rules);
+        is_allowed.then_some(()).ok_or_else(|| {
+            ErrorCode::Forbidden.with_message(format!(
+                "user={:?} may not see status or metrics; ask an operator for `deltastore access \
+                 grant USER --status`",
+                self.get_user()
+            ))
+        })
     }
 
     /// Returns disjoint, ascending prefixes that hold all readable files under `prefix`; never
     /// none. Rights in one depot share a prefix, so that a listing shows one state of the depot.
     /// The prefixes may hold unreadable files too.
     pub fn narrow_prefix(&self, prefix: &PathPrefix) -> Result<Vec<PathPrefix>> {
-        if self.can_read_all(prefix) {
+        let text = prefix.as_str();
+        if self.rights.read.contains_directory(text) {
             return Ok(vec![prefix.clone()]);
         }
-        let text = prefix.as_str();
-        let rights = self.list_read_rights().map(PathPrefix::as_str);
-        let mut rights: Vec<&str> = rights.filter(|right| right.starts_with(text)).collect();
-        rights.sort_unstable();
         let mut groups: Vec<&str> = Vec::new();
-        for right in rights {
+        for (right, _) in self.rights.read.list_keys(text).filter(|(_, is_readable)| *is_readable) {
             match groups.last_mut() {
                 Some(last) if right.starts_with(*last) => {}
                 Some(last) if find_common_prefix(last, right).contains('/') => {

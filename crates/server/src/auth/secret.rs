@@ -82,7 +82,7 @@ impl Signer {
 /// Returns an identity with a new id, and neither a history nor a generation.
 pub fn create_identity(grant: Grant, issued: jiff::Timestamp) -> Identity {
     let id = hex::encode(rand::random::<TokenId>());
-    Identity { id, grant, issued: Some(issued), history: None, generation: None }
+    Identity { id, grant, issued: Some(issued), history: None, generation: None, rights: None }
 }
 
 /// Returns the id of a token without checking its MAC, or `text` if that is an id.
@@ -211,7 +211,14 @@ impl ClusterSecret {
             .min();
         let (user, read) = (identity.grant.user.clone(), vec![path.to_string()]);
         let identity = Identity {
-            grant: Grant { user, read, expires, ..Grant::default() },
+            grant: Grant {
+                user,
+                read,
+                use_rules: identity.grant.use_rules,
+                expires,
+                ..Grant::default()
+            },
+            rights: None,
             ..identity.clone()
         };
         let payload = serde_json::to_vec(&identity).expect("an identity is serializable");

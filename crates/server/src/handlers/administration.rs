@@ -27,6 +27,7 @@ pub fn describe_node(service: &Service) -> StatusReply {
 }
 
 pub async fn get_status(call: &mut Call) -> HandlerResult {
+    call.principal.check_status()?;
     reply_json(&describe_node(&call.service))
 }
 
@@ -48,6 +49,7 @@ pub async fn get_layout(call: &mut Call) -> HandlerResult {
 }
 
 pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
+    call.principal.check_status()?;
     // Unlike the other monitoring requests, this one waits for other nodes.
     call.permit.reserve_memory(64 << 10)?;
     let node = &call.service.node;
@@ -61,6 +63,7 @@ pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
 }
 
 pub async fn measure_lag(call: &mut Call) -> HandlerResult {
+    call.principal.check_status()?;
     call.permit.reserve_memory(64 << 10)?;
     let node = &call.service.node;
     let lag_ms = node.measure_lag().await.as_millis() as u64;

@@ -7,6 +7,7 @@ use deltastore_model::{FilePath, Result, Version, VersionId};
 
 use super::bases::resolve_staging_bases;
 use super::saves::{create_upload, parse_copy_source};
+use super::submit_rules::check_upload;
 use crate::auth::ReceiptScope;
 use crate::http::*;
 use crate::service::Call;
@@ -87,15 +88,12 @@ async fn parse_frame(
             return Err(create_request_error("a frame with `upload` takes no payload"));
         }
         // A slice in the content cache would keep the whole request body in memory.
-        None if get_upload_offset(call)?.is_none() => (
-            SealedUpload {
-                blob: Bytes::copy_from_slice(&payload).into(),
-                stream: None,
-                leases: None,
-            },
-            None,
-        ),
-        id => receive_content(call, id, plan.clone()).await?,
+        None if get_upload_offset(call)?.is_none() => {
+            let blob = Bytes::copy_from_slice(&payload).into();
+            let sealed = SealedUpload { blob, stream: None, leases: None };
+            check_upload(call, &plan, &sealed).await.map(|()| (sealed, None))?
+        }
+        id => receive_content(call, id, plan.clone(), None).await?,
     };
     let (path, content) = (plan.path.clone(), create_upload(call, plan, sealed));
     let request = StageRequest { path: path.clone(), first_parent, base, upload: content };
@@ -116,6 +114,7 @@ pub async fn stage_contents(call: &mut Call) -> HandlerResult {
         requests.push(parse_frame(call, header, payload, base).await);
     }
     let call = &*call;
+    call.confirm_rights().await?;
     let (node, user) = (&call.service.node, call.principal.get_user());
     let create_receipt = |(staged, frame): (Result<_>, StagedFrame)| {
         let StagedFrame { path, first_parent, upload } = frame;

@@ -35,7 +35,10 @@ fn describe_lock(lock: Lock) -> LockDocument {
 }
 
 /// Returns the `locked` error for `conflicts`. `create_message` is given the first path and holder.
-pub fn describe_refusal(conflicts: Vec<Lock>, create_message: fn(String) -> String) -> ErrorReply {
+pub fn describe_refusal(
+    conflicts: Vec<Lock>,
+    create_message: impl FnOnce(String) -> String,
+) -> ErrorReply {
     let locks: Vec<_> = conflicts.into_iter().map(describe_lock).collect();
     let cause = locks.first().map(|lock| format!("path={:?} is locked by {lock}", lock.path));
     let error = ErrorCode::Locked.with_message(create_message(cause.unwrap_or_default()));

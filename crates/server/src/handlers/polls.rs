@@ -173,7 +173,7 @@ async fn read_depot(
         // After a failure, the changes count as later ones.
         numbered.extend(timeout(LOG_TIMEOUT, select).await.into_iter().flatten().flatten());
     }
-    let identity = call.principal.identity.clone();
+    let identity = call.principal.describe_identity(&deltastore_model::fold_path(&request.prefix));
     let reply = PollReply { identity, continuity, position, numbered, feeds, heads: Vec::new() };
     Ok((reply, feed_bytes))
 }

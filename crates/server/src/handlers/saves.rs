@@ -8,7 +8,7 @@ use deltastore_cluster::{
 use deltastore_model::api::*;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX, PREDECESSOR_COUNT_MAX};
 use deltastore_model::{
-    ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey, Lock,
+    ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey,
     LockRequestId, LogDirectives, Result, VersionId,
 };
 use deltastore_store::{ContentInput, Encoded, LockCheck};
@@ -18,6 +18,7 @@ use jiff::Timestamp;
 
 use super::bases::{ResolvedBase, resolve_bases, verify_receipt};
 use super::disclosure::Viewer;
+use super::submit_rules::save_entries;
 use crate::auth::Principal;
 use crate::http::*;
 use crate::service::Call;
@@ -185,12 +186,6 @@ fn create_lock_check(
     LockCheck { user, workspace, files, is_forced }
 }
 
-fn create_locked_response(locks: Vec<Lock>) -> Response {
-    create_error_response(&super::locks::describe_refusal(locks, |cause| {
-        format!("nothing was saved, because {cause}; wait for the release, or force the save")
-    }))
-}
-
 async fn commit_entry(
     call: &Call,
     query: &SaveQuery,
@@ -203,9 +198,8 @@ async fn commit_entry(
         query.workspace.clone(),
         [(entry.path.clone(), query.grant)],
     );
-    let (node, directives) =
-        (&call.service.node, parse_directives(call, &header, [(&entry.path, query.release)])?);
-    Ok(match node.save_unless_locked(header, directives, vec![entry], Some(lock_check)).await? {
+    let directives = parse_directives(call, &header, [(&entry.path, query.release)])?;
+    Ok(match save_entries(call, header, directives, vec![entry], lock_check).await? {
         Ok(mut saved) => {
             let hash = saved[0].version.entry.content.map(|content| content.hash);
             let mut saved = describe_saved(saved.swap_remove(0));
@@ -214,7 +208,7 @@ async fn commit_entry(
             response.extensions_mut().insert(hash.unwrap_or_default());
             response
         }
-        Err(locks) => create_locked_response(locks),
+        Err(refusal) => create_error_response(&refusal),
     })
 }
 
@@ -241,7 +235,8 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
         length: None,
         expected_hash,
     };
-    let (sealed, upload) = receive_content(call, query.upload.as_deref(), plan.clone()).await?;
+    let (sealed, upload) =
+        receive_content(call, query.upload.as_deref(), plan.clone(), Some(&header.message)).await?;
     entry.source = EntrySource::Upload(create_upload(call, plan, sealed));
     let result = commit_entry(call, &query, header, entry).await;
     // The response to a save that a lock refused has no hash.
@@ -316,12 +311,11 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
     let paths = entries.iter().map(|entry| entry.path.clone());
     let lock_check = create_lock_check(call, force, workspace, paths.zip(grants));
     let releases = entries.iter().map(|entry| &entry.path).zip(releases);
-    let (node, mut directives) = (&call.service.node, parse_directives(call, &header, releases)?);
+    let mut directives = parse_directives(call, &header, releases)?;
     directives.predecessors.extend(request.predecessors);
-    let saved = match node.save_unless_locked(header, directives, entries, Some(lock_check)).await?
-    {
+    let saved = match save_entries(call, header, directives, entries, lock_check).await? {
         Ok(saved) => saved,
-        Err(locks) => return Ok(create_locked_response(locks)),
+        Err(refusal) => return Ok(create_error_response(&refusal)),
     };
     let envelope = ChangeReply { versions: Vec::new(), change: saved[0].version.change_id };
     let mut filter_message = super::listings::create_message_filter(call);

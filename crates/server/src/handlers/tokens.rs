@@ -14,7 +14,7 @@ use crate::http::*;
 use crate::service::Call;
 
 pub async fn get_identity(call: &mut Call) -> HandlerResult {
-    reply_json(&call.principal.identity)
+    reply_json(&call.principal.describe_identity(""))
 }
 
 pub async fn get_issue_time(call: &mut Call) -> HandlerResult {

@@ -8,6 +8,7 @@ use deltastore_model::{ErrorCode, Result};
 use deltastore_store::BLOB_MEMORY_BYTES_MAX;
 
 use super::{SiteUpload, Upload, create_offset_error};
+use crate::handlers::submit_rules::{check_plan, check_upload};
 use crate::http::{CONTENT_MEMORY_FACTOR, SPOOL_MEMORY_BYTES, check_limit, create_request_error};
 use crate::service::Call;
 
@@ -41,23 +42,30 @@ pub(super) async fn begin_upload(call: &Call, plan: UploadPlan) -> Upload {
     Upload::new(node.create_blob_writer(plan.length), node.begin_upload(plan).await)
 }
 
-/// Returns the content of a request that names the upload `id`, and that upload.
+/// Returns the content of a request that names the upload `id`, and that upload. `message` is that
+/// of its change, if known.
 pub async fn receive_content(
     call: &mut Call,
     id: Option<&str>,
     plan: UploadPlan,
+    message: Option<&str>,
 ) -> Result<(SealedUpload, Option<SiteUpload>)> {
     let (offset, length) = (get_upload_offset(call)?, call.body.get_length());
-    if id.is_none()
+    let plan = UploadPlan { length: parse_count(call, header::UPLOAD_LENGTH)?.or(length), ..plan };
+    check_plan(call, &plan, message).await?;
+    let (sealed, upload) = if id.is_none()
         && offset.is_none()
         && length.is_some_and(|length| length <= BLOB_MEMORY_BYTES_MAX as u64)
     {
         let body =
             call.body.read_all(BLOB_MEMORY_BYTES_MAX, CONTENT_MEMORY_FACTOR, &mut call.permit);
-        return Ok((SealedUpload { blob: body.await?.into(), stream: None, leases: None }, None));
-    }
-    // The box keeps the future of a small save small.
-    Box::pin(receive_upload(call, id, offset, plan)).await
+        (SealedUpload { blob: body.await?.into(), stream: None, leases: None }, None)
+    } else {
+        // The box keeps the future of a small save small.
+        Box::pin(receive_upload(call, id, offset, plan.clone())).await?
+    };
+    check_upload(call, &plan, &sealed).await?;
+    Ok((sealed, upload))
 }
 
 async fn receive_upload(
@@ -66,8 +74,6 @@ async fn receive_upload(
     offset: Option<u64>,
     plan: UploadPlan,
 ) -> Result<(SealedUpload, Option<SiteUpload>)> {
-    let length = parse_count(call, header::UPLOAD_LENGTH)?.or(call.body.get_length());
-    let plan = UploadPlan { length, ..plan };
     let upload = match (id, offset) {
         (None, None) => {
             prepare_spooling(call, 0)?;

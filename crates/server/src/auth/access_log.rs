@@ -1,0 +1,205 @@
+//! The edits of groups, rules, branch mappings and policies. They are stored among the revocations,
+//! so that a node loads, polls and confirms both together.
+//!
+//! An edit is one change, whose message is an `EditRecord`. It has a file of its own, which listings
+//! return, and a version of the file `tip`, whose parents are the edits that its author's site had. So
+//! no replica or backup has an edit without those. Edits apply in the order of their numbers, and each
+//! has a number above those of all acknowledged edits. Concurrent ones all apply, by their names.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage};
+use deltastore_model::api::AccessEdit;
+use deltastore_model::limits::{MESSAGE_BYTES_MAX, PARENT_COUNT_MAX};
+use deltastore_model::{
+    ChangeHeader, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result, Version,
+};
+use parking_lot::{Mutex, RwLock};
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use super::rules::RuleSet;
+use super::{Principal, TokenId};
+
+const EDIT_DIRECTORY: &str = "revocations/access/edits/";
+const TIP_NAME: &str = "revocations/access/tip";
+const CACHED_PRINCIPAL_COUNT: usize = 8192;
+
+#[derive(Serialize, Deserialize)]
+struct EditRecord {
+    number: u64,
+    /// That of its file.
+    name: String,
+    /// Of several records with this id, only the first applies.
+    request_id: String,
+    edits: Vec<AccessEdit>,
+}
+
+/// The result of all edits that a node had at one time.
+pub struct AccessState {
+    pub rule_set: RuleSet,
+    request_ids: HashSet<String>,
+    principals: Cache<TokenId, Arc<Principal>>,
+}
+
+impl AccessState {
+    fn new<'a>(records: impl Iterator<Item = &'a EditRecord>) -> Self {
+        let (mut rule_set, mut request_ids) = (RuleSet::default(), HashSet::new());
+        for record in records.filter(|record| request_ids.insert(record.request_id.clone())) {
+            record.edits.iter().for_each(|edit| rule_set.apply_edit(edit));
+        }
+        rule_set.policies.compile_patterns();
+        Self { rule_set, request_ids, principals: Cache::new(CACHED_PRINCIPAL_COUNT) }
+    }
+
+    pub fn has_request(&self, request_id: &str) -> bool {
+        self.request_ids.contains(request_id)
+    }
+
+    /// Returns the holder of `token` under these rules.
+    pub fn apply_rules(&self, token: &Principal) -> Arc<Principal> {
+        let cached = self.principals.get(&token.token_id);
+        // A ticket has the id of its token, and fewer rights.
+        if let Some(principal) = cached.filter(|cached| cached.identity == token.identity) {
+            return principal;
+        }
+        let rules = self.rule_set.evaluate_rules(token.get_user());
+        let principal = Arc::new(token.apply_rules(rules.into()));
+        self.principals.insert(token.token_id, principal.clone());
+        principal
+    }
+}
+
+#[derive(Default)]
+struct Records {
+    /// By number and name.
+    ordered: BTreeMap<(u64, String), EditRecord>,
+    paths: HashSet<FilePath>,
+}
+
+pub struct AccessLog {
+    records: Mutex<Records>,
+    state: RwLock<Arc<AccessState>>,
+}
+
+impl Default for AccessLog {
+    fn default() -> Self {
+        Self { records: Mutex::default(), state: Arc::new(AccessState::new([].iter())).into() }
+    }
+}
+
+fn is_edit_path(path: &FilePath) -> bool {
+    path.get_system_name().is_some_and(|name| name.starts_with(EDIT_DIRECTORY))
+}
+
+fn create_edit_path(name: &str) -> Result<FilePath> {
+    FilePath::create_system_path(&format!("{EDIT_DIRECTORY}{name}"))
+}
+
+fn create_tip_path() -> FilePath {
+    FilePath::create_system_path(TIP_NAME).expect("TIP_NAME is a valid path")
+}
+
+fn parse_record(version: &Version) -> Result<EditRecord> {
+    serde_json::from_str(&version.message).map_err(|error| {
+        let id = version.change_id;
+        ErrorCode::InvalidRequest.with_message(format!("access edit={id} is invalid: {error}"))
+    })
+}
+
+impl AccessLog {
+    pub fn get_state(&self) -> Arc<AccessState> {
+        self.state.read().clone()
+    }
+
+    /// Applies those of `files` that are edits, all at once.
+    pub(super) fn insert_files(&self, files: &[FileHeads]) {
+        let mut records = self.records.lock();
+        let known_count = records.paths.len();
+        for file in files.iter().filter(|file| is_edit_path(file.get_path())) {
+            if records.paths.insert(file.get_path().clone()) {
+                match parse_record(&file.0[0]) {
+                    Ok(record) => {
+                        _ = records.ordered.insert((record.number, record.name.clone()), record)
+                    }
+                    Err(error) => tracing::error!(%error, "skipped an access edit"),
+                }
+            }
+        }
+        if records.paths.len() > known_count {
+            let state = Arc::new(AccessState::new(records.ordered.values()));
+            *self.state.write() = state;
+        }
+    }
+
+    /// Returns whether the state includes those of `paths` that are edits.
+    pub(super) fn has_edits(&self, paths: &[FilePath]) -> bool {
+        let records = self.records.lock();
+        paths.iter().all(|path| !is_edit_path(path) || records.paths.contains(path))
+    }
+}
+
+/// Returns the newest edits of this site. All its others are their ancestors.
+pub async fn list_last_edits(node: &Node) -> Result<Vec<Version>> {
+    match node.get_heads(&create_tip_path()).await {
+        Err(error) if error.code == ErrorCode::NotFound => Ok(Vec::new()),
+        heads => heads,
+    }
+}
+
+/// Returns the files of some edits whose ancestors include every edit that any site has acknowledged.
+pub(super) async fn list_acknowledged_edits(node: &Node) -> Result<Vec<FilePath>> {
+    node.check_writable(&create_tip_path())?;
+    let prefix = PathPrefix::create_system_prefix(TIP_NAME)?;
+    let merged = node.merge_records(&prefix, RecordCoverage::Acknowledged).await;
+    if let Some(nodes) = merged.missing_nodes {
+        return Err(ErrorCode::Unavailable.with_message(format!(
+            "the earlier edits of the access rules are unknown, because sites={} do not answer; retry",
+            Vec::from_iter(nodes.keys().map(|site| &**site)).join(",")
+        )));
+    }
+    let heads = merged.files.iter().flat_map(|file| &file.0);
+    let paths = heads.map(|head| create_edit_path(&parse_record(head)?.name));
+    Ok(paths.collect::<Result<HashSet<_>>>()?.into_iter().collect())
+}
+
+/// Saves `edits` after all that this site has, and returns the path of their file.
+pub(super) async fn save_edits(
+    node: &Node,
+    author: &str,
+    request_id: &str,
+    edits: Vec<AccessEdit>,
+) -> Result<FilePath> {
+    let heads = list_last_edits(node).await?;
+    let numbers = heads.iter().map(|head| Ok(parse_record(head)?.number));
+    let number = numbers.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or(0) + 1;
+    let name = hex::encode(rand::random::<[u8; 16]>());
+    let (path, idempotency_key) =
+        (create_edit_path(&name)?, IdempotencyKey::compute(name.as_bytes()));
+    let record = EditRecord { number, name, request_id: request_id.into(), edits };
+    let message = serde_json::to_string(&record).expect("a record is serializable");
+    if message.len() > MESSAGE_BYTES_MAX {
+        return Err(ErrorCode::TooLarge.with_message(format!(
+            "edit_bytes={} exceeds the limit of {MESSAGE_BYTES_MAX}; send several requests",
+            message.len()
+        )));
+    }
+    let header = ChangeHeader {
+        idempotency_key,
+        author: author.into(),
+        message: message.into(),
+        authored_time_us: None,
+    };
+    let create_entry = |path, parents| EntryRequest {
+        path,
+        parents,
+        attributes: BTreeMap::new(),
+        source: EntrySource::Deletion,
+        origin: None,
+    };
+    let parents = heads.iter().take(PARENT_COUNT_MAX).map(|head| head.id).collect();
+    let entries =
+        vec![create_entry(path.clone(), Vec::new()), create_entry(create_tip_path(), parents)];
+    node.save_change(header, entries).await.map(|_| path)
+}

@@ -1,0 +1,120 @@
+//! Groups, access rules, submit policies, and the mapping of denials through branches.
+
+use std::time::Duration;
+
+use deltastore_cluster::ListRequest;
+use deltastore_model::api::*;
+use deltastore_model::{ErrorCode, FilePath, NodeState, PathPrefix, Result, Site, fold_path};
+use tokio::time::{Instant, sleep};
+
+use super::administration::ADMINISTRATION_BODY_BYTES_MAX;
+use super::tag_creation::compute_request_id;
+use crate::auth::{RULES_AGE_MAX, check_rule_path, list_last_edits};
+use crate::http::*;
+use crate::service::{Call, Service};
+
+/// Shortens an announcement to the few seconds for which a node waits for a record.
+const ANNOUNCEMENT_HEAD_START: Duration = Duration::from_secs(4);
+
+pub async fn get_access(call: &mut Call) -> HandlerResult {
+    let Service { node, revocations, .. } = &*call.service;
+    // A site that is cut off shows the rules that it enforces.
+    let _ = revocations.load_acknowledged_edits(node).await;
+    let last_changes = list_last_edits(node).await?.iter().map(|edit| edit.change_id).collect();
+    revocations.wait_for_read(Instant::now()).await?;
+    let document = revocations.access.get_state().rule_set.to_document();
+    reply_json(&AccessReply { last_changes, ..document })
+}
+
+pub async fn edit_access(call: &mut Call) -> HandlerResult {
+    let AccessEditRequest { edits } = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
+    let (start_time, Service { node, revocations, .. }) = (Instant::now(), &*call.service);
+    let (user, request_id) = (call.principal.get_user(), compute_request_id(call, &edits).to_hex());
+    let paths = revocations.edit_access(node, user, &request_id[..32], &edits).await?;
+    tracing::info!(?user, ?edits, "edited the access rules");
+    reply_json(&RevocationReply {
+        unconfirmed_nodes: node.announce_records(paths, start_time).await,
+    })
+}
+
+pub async fn check_access(call: &mut Call) -> HandlerResult {
+    let AccessCheckQuery { user, path } = call.parse_query()?;
+    if user != call.principal.get_user() {
+        call.principal.check_admin()?;
+    }
+    check_rule_path(&path)?;
+    let rule_set = &call.access.rule_set;
+    reply_json(&run_inline(true, || rule_set.explain_decision(&user, &fold_path(&path))))
+}
+
+pub async fn list_policies(call: &mut Call) -> HandlerResult {
+    let PolicyQuery { prefix } = call.parse_query()?;
+    check_rule_path(&prefix)?;
+    let policies = call.access.rule_set.policies.list_policies(&call.principal, &prefix);
+    reply_json(&PolicyListReply { policies })
+}
+
+/// Makes denials map from the directory `source` to `destination`. Call it before a branch gets its
+/// first file: when it returns, no node serves a denied file there.
+///
+/// The mapping is stored before the rules are read, and a denial is stored before its confirmation
+/// reads the edits. So of a concurrent mapping and denial, one confirms both.
+pub async fn register_branch(call: &Call, source: &FilePath, destination: &FilePath) -> Result<()> {
+    let to_prefix = |path: &FilePath| PathPrefix::from_folded(&format!("{}/", path.get_folded()));
+    call.principal.check_read_all(&to_prefix(source))?;
+    call.principal.check_write_all(&to_prefix(destination))?;
+    let Service { node, revocations, .. } = &*call.service;
+    let mapping =
+        BranchMapping { source: source.to_string(), destination: destination.to_string() };
+    // Otherwise a mistyped destination would hide files that are no copies.
+    let request = ListRequest {
+        prefix: to_prefix(destination),
+        cursor: None,
+        limit: 1,
+        includes_deleted: true,
+    };
+    if !node.list_files(request).await?.files.is_empty() {
+        revocations.load_acknowledged_edits(node).await?;
+        if !revocations.access.get_state().rule_set.has_branch(&mapping) {
+            return Err(create_request_error(format!(
+                "destination={destination:?} has history, which `deltastore ls --deleted` lists; \
+                 choose another"
+            )));
+        }
+    }
+    let (request_id, edits) =
+        (compute_request_id(call, &mapping).to_hex(), [AccessEdit::AddBranch(mapping.clone())]);
+    let user = call.principal.get_user();
+    let paths = revocations.edit_access(node, user, &request_id[..32], &edits).await?;
+    if !revocations.access.get_state().rule_set.has_denial_in(&mapping) {
+        return Ok(());
+    }
+    let start_time =
+        Instant::now().checked_sub(ANNOUNCEMENT_HEAD_START).unwrap_or_else(Instant::now);
+    let unconfirmed = node.announce_records(paths, start_time).await;
+    let is_silent = |site: &&Site| {
+        let mut nodes = site.nodes.iter().filter(|node| node.state != NodeState::Dead);
+        let names = unconfirmed.get(&site.name);
+        names.is_some_and(|names| nodes.all(|node| names.contains(&node.name)))
+    };
+    if let Some(site) = node.get_layout().sites.iter().find(is_silent) {
+        return Err(ErrorCode::InsufficientSites.with_message(format!(
+            "source={source:?} has denied files, and site={} has not confirmed that it hides them \
+             in the branch; retry when it is connected, or marked lost",
+            site.name
+        )));
+    }
+    // The other nodes of each site find the mapping there, or else refuse the denied users.
+    if !unconfirmed.is_empty() {
+        sleep(RULES_AGE_MAX).await;
+    }
+    Ok(())
+}
+
+pub async fn map_branch(call: &mut Call) -> HandlerResult {
+    let BranchMapping { source, destination } =
+        call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
+    let parse = |path: &str| FilePath::parse(path.strip_suffix('/').unwrap_or(path));
+    register_branch(call, &parse(&source)?, &parse(&destination)?).await?;
+    Ok(create_empty_response())
+}
