@@ -126,9 +126,8 @@ async fn find_missing_lock(
             (exists || has_unknown_parent).then(|| policies.create_lock_refusal(&entry.path)),
         )
     };
-    let mut lookups =
-        stream::iter(Vec::from_iter(entries.into_iter().map(|entry| select_existing(entry))))
-            .buffered(LOOKUP_CONCURRENCY);
+    let mut lookups = stream::iter(Vec::from_iter(entries.into_iter().map(&select_existing)))
+        .buffered(LOOKUP_CONCURRENCY);
     while let Some(refusal) = lookups.try_next().await? {
         if refusal.is_some() {
             return Ok(refusal.flatten());
