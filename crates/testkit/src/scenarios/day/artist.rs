@@ -7,7 +7,6 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use deltastore_model::{ChangeId, FilePath};
 use fastrand::Rng;
-use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use super::context::{Actor, Context, Volume, create_wrong_answer};
@@ -103,7 +102,7 @@ async fn measure_update(
 ) -> Result<(), Failure> {
     let operation = (kind, Instant::now(), compute_volume(from, to));
     measure_command(context, operation, workspace, arguments).await?;
-    let Err(error) = check_tree(workspace, from, to) else { return Ok(()) };
+    let Err(error) = context.run_untimed(|| check_tree(workspace, from, to)) else { return Ok(()) };
     let failure = create_wrong_answer(format!("after {arguments:?}: {error:#}"));
     context.record_failure(Actor::Workspaces, kind, failure.clone()).await;
     Err(failure)
@@ -164,8 +163,10 @@ impl Artist {
         let lineage =
             lineage.with_context(|| format!("no history is under {} bytes", self.size_limit))?;
         let name = lineage.format_name();
-        let content = block_in_place(|| lineage.history.create_first_content(lineage.salt_seed));
-        self.author.write_file(&name, &mut &content[..])?;
+        context.run_untimed(|| {
+            let content = lineage.history.create_first_content(lineage.salt_seed);
+            self.author.write_file(&name, &mut &content[..])
+        })?;
         self.tree.insert(name.clone(), (lineage, 0));
         Ok(name)
     }
@@ -173,11 +174,11 @@ impl Artist {
     fn write_next_version(&mut self, name: &str) -> anyhow::Result<()> {
         let (lineage, index) = self.tree.get_mut(name).expect("the name is in the tree");
         *index += 1;
-        let content = block_in_place(|| {
+        self.context.run_untimed(|| {
             let base = Arc::new(fs::read(self.author.get_path(name))?);
-            apply_encoding(&lineage.history.versions[*index].delta, base)
-        })?;
-        self.author.write_file(name, &mut &content[..])
+            let content = apply_encoding(&lineage.history.versions[*index].delta, base)?;
+            self.author.write_file(name, &mut &content[..])
+        })
     }
 
     /// Saves the working files, syncs them to the follower, and checks both.
@@ -254,7 +255,7 @@ impl Artist {
         for index in ended {
             let name = self.write_new_file(context, rng)?;
             let old_name = std::mem::replace(&mut self.names[index], name);
-            fs::remove_file(self.author.get_path(&old_name))?;
+            context.run_untimed(|| fs::remove_file(self.author.get_path(&old_name)))?;
             self.tree.remove(&old_name);
         }
         let start_time = start_time.max(Instant::now() - queue_delay);
@@ -279,7 +280,7 @@ impl Artist {
         let (update, arguments) =
             ((&workspace, &Tree::new(), &self.tree), ["clone", &self.prefix, "."]);
         measure_update(context, OperationKind::Clone, update, &arguments).await?;
-        block_in_place(|| drop(workspace));
+        context.run_untimed(|| drop(workspace));
         Ok(())
     }
 }

@@ -9,6 +9,7 @@ pub mod recording;
 mod replayed_saves;
 mod site;
 pub mod standard_load;
+mod untimed;
 
 use std::num::NonZeroUsize;
 use std::path::PathBuf;

@@ -11,7 +11,6 @@ use fastrand::Rng;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
 use serde::de::DeserializeOwned;
-use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use super::context::{Actor, Context, Volume, create_wrong_answer};
@@ -50,7 +49,7 @@ impl ReplayedFile {
     pub async fn create(context: &Context, lineage: Lineage) -> Result<Self, Failure> {
         let path = format!("{}replayed/{}", context.own_prefix, lineage.format_name());
         let history = &lineage.history;
-        let content = block_in_place(|| history.create_first_content(lineage.salt_seed));
+        let content = context.run_untimed(|| history.create_first_content(lineage.salt_seed));
         let volume = Volume {
             size: history.get_size(0),
             encoded_bytes: history.versions[0].encoded_bytes,

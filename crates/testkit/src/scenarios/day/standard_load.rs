@@ -152,6 +152,8 @@ fn summarize_commands(day: &Day) -> BTreeMap<String, f64> {
             let (total, ratios) =
                 (report.get_total(*kind), classes.values().map(|class| class.get_limit_ratio()));
             figures.insert(format!("{kind}_count"), total.get_count() as f64);
+            let ratio = total.limit_permille.get_quantile_in_thousands(0.9);
+            figures.insert(format!("{kind}_p90_ratio"), ratio);
             figures.insert(format!("{kind}_ratio"), total.get_limit_ratio());
             figures.insert(format!("{kind}_worst_class_ratio"), ratios.fold(0.0, f64::max));
         }
