@@ -98,6 +98,7 @@ fn remove_destructive_suggestions(mut error: clap::Error) -> clap::Error {
 }
 
 fn main() -> ExitCode {
+    deltastore_scheduler::shorten_time_slice();
     let arguments =
         Arguments::try_parse().unwrap_or_else(|error| remove_destructive_suggestions(error).exit());
     // Unlike a lazy start of the pool, this returns only after all of its threads have started.

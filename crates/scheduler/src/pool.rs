@@ -13,6 +13,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::JobContext;
+use crate::time_slice::reset_time_slice;
 
 /// What a step counts toward its job's schedule: one window.
 const STEP_BYTES: u64 = 1 << 20;
@@ -112,6 +113,7 @@ impl Pool {
             let barrier = barrier.clone();
             let run = move || {
                 barrier.wait();
+                reset_time_slice();
                 pool.run_worker()
             };
             let spawned = std::thread::Builder::new().name("compute".into()).spawn(run);
