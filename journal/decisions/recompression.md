@@ -53,3 +53,17 @@ through the codec's changes, not these.
 
 A run under a load average of 160 ended at 34.5 MB. I blamed the idle test for counting recompressed records as saves, which it does not. More
 likely the starved nodes fell below the script's threshold of activity.
+
+## Level 16
+
+Under the standard load recompression took 10 to 30% of the nodes' CPU time. Each version of the corpus, encoded on one thread against its predecessor, by level:
+
+| level | 3 | 8 | 12 | 15 | 16 | 19 |
+|---|--:|--:|--:|--:|--:|--:|
+| MB | 42.10 | 40.83 | 40.56 | 39.52 | 38.53 | 37.70 |
+| CPU s | 2.3 | 3.9 | 7.3 | 15.6 | 22.0 | 43.0 |
+
+From 8 to 16 a CPU-second saves 127 kB, and from 16 to 19 only 40, which is half of the price above. So the level is now 16: half the time, for 2.2% more bytes in small files.
+I expected the waste to be in tiny deltas of large files. It is not: the 635 deltas under 1/64 of their size took 2% of the time.
+
+A content above 4 MiB is now sampled only if an eighth of its encoding would reach the price, since no real-size history gained more than 11%. That skips every delta under 1/48 of its size.

@@ -18,8 +18,8 @@ pub struct EncodeOptions {
 impl EncodeOptions {
     /// For the save path.
     pub const FAST: Self = Self { compression_level: 3 };
-    /// For background recompression.
-    pub const COLD: Self = Self { compression_level: 19 };
+    /// For background recompression. Higher levels do not pay; see `journal/decisions/recompression.md`.
+    pub const COLD: Self = Self { compression_level: 16 };
 }
 
 impl Default for EncodeOptions {

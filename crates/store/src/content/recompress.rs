@@ -34,10 +34,10 @@ fn is_worth_recompressing(encoding: &Encoding) -> Result<bool> {
     if size <= SMALL_SIZE_MAX && length <= UNSAMPLED_STORED_BYTES_MAX {
         return Ok(true);
     }
-    let (plain_divisor, size_divisor) =
-        if size <= SMALL_SIZE_MAX { SMALL_COST_DIVISORS } else { COST_DIVISORS };
-    // Hardly any encoding gets shorter by a quarter.
-    if length / 4 < length / plain_divisor + size / size_divisor {
+    // Hardly any encoding gets shorter by a quarter, or that of a large content by an eighth.
+    let ((plain_divisor, size_divisor), gain_divisor) =
+        if size <= SMALL_SIZE_MAX { (SMALL_COST_DIVISORS, 4) } else { (COST_DIVISORS, 8) };
+    if length / gain_divisor < length / plain_divisor + size / size_divisor {
         return Ok(false);
     }
     let (saved_bytes, plain_bytes) = encoding.estimate_saved_bytes(&EncodeOptions::COLD)?;
