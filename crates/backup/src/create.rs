@@ -126,11 +126,14 @@ impl Run<'_> {
                  backup in directory={:?}, or a new directory for this site's versions",
                 self.backup.path
             );
-            let numbered_ids = page.entries.iter().flat_map(|entry| entry.list_change_ids());
-            self.copy_changes(partition, numbered_ids).await?;
-            for entry in &page.entries {
-                let applied = catalog.apply_log_entry(partition, entry)?;
-                ensure!(applied == AppliedEntry::Stored, "partition={partition}: {applied:?}");
+            // The changes of the entries after a branch may depend on it.
+            for entries in page.entries.split_inclusive(|entry| entry.get_branch().is_some()) {
+                let numbered_ids = entries.iter().flat_map(|entry| entry.list_change_ids());
+                self.copy_changes(partition, numbered_ids).await?;
+                for entry in entries {
+                    let applied = catalog.apply_log_entry(partition, entry)?;
+                    ensure!(applied == AppliedEntry::Stored, "partition={partition}: {applied:?}");
+                }
             }
             if catalog.get_log_head(partition)?.length >= page.head.length {
                 self.copy_changes(partition, page.unnumbered_ids.into_iter()).await?;
@@ -189,7 +192,7 @@ impl Run<'_> {
         let (Backup { catalog, contents, .. }, entry) = (&**self.backup, &version.entry);
         let id =
             entry.copied_from.as_ref().map(|source| source.id).or(entry.parents.first().copied());
-        let ancestor = id.map(|id| catalog.get_version(id)).transpose()?.flatten();
+        let ancestor = id.map(|id| catalog.find_version(None, id)).transpose()?.flatten();
         Ok(match ancestor.and_then(|ancestor| get_content_id(&ancestor.entry)) {
             Some(id) if id.0 == key && self.backup.has_content(id)? => Some(id.1),
             _ => contents.list_recent_hashes(key, 2)?.into_iter().find(|&other| other != hash),

@@ -1,6 +1,7 @@
-//! Sends a backup to an empty cluster: the contents, the changes, and then the depot logs.
+//! Sends a backup to an empty cluster: the contents, the changes, and then the depot logs. The
+//! log up to a branch precedes the changes that may depend on it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -57,6 +58,13 @@ pub struct RestoreReport {
     pub damaged_versions: Vec<VersionReference>,
     /// The versions of undone purges whose contents the backup never had. They have none either.
     pub uncopied_versions: Vec<VersionReference>,
+}
+
+/// The sent part of a depot log: as it is restored, and as the backup has it.
+#[derive(Default)]
+struct SentLog {
+    head: LogHead,
+    stored_head: LogHead,
 }
 
 struct Restore<'a> {
@@ -207,18 +215,30 @@ impl Restore<'_> {
         self.send_records(Vec::new(), entries, 0).await
     }
 
-    /// Returns the head of the restored log.
-    async fn send_log(&self, partition: Partition) -> Result<LogHead> {
-        let (mut head, mut stored_head) = (LogHead::default(), LogHead::default());
-        let length = self.snapshot.log_lengths[usize::from(partition)];
+    /// Continues `sent` until it has `length`.
+    async fn send_log_prefix(
+        &self,
+        partition: Partition,
+        sent: &mut SentLog,
+        length: u64,
+    ) -> Result<()> {
+        let SentLog { head, stored_head } = sent;
         while head.length < length {
             let mut entries =
                 self.backup.catalog.list_log_entries(partition, head.length, REQUEST_BYTES)?;
             entries.retain(|entry| entry.previous.length < length);
             let describe = || format!("a depot log of the backup is damaged; {DAMAGE_REMEDY}");
-            stored_head = entries.last().with_context(describe)?.compute_head();
-            self.send_entries(partition, &mut head, entries).await?;
+            *stored_head = entries.last().with_context(describe)?.compute_head();
+            self.send_entries(partition, head, entries).await?;
         }
+        Ok(())
+    }
+
+    /// Sends the log after `sent`, and returns the head of the restored one.
+    async fn send_log(&self, partition: Partition, mut sent: SentLog) -> Result<LogHead> {
+        let length = self.snapshot.log_lengths[usize::from(partition)];
+        self.send_log_prefix(partition, &mut sent, length).await?;
+        let SentLog { mut head, mut stored_head } = sent;
         for entry in self.backup.read_undecided_entries(partition, self.snapshot.time)? {
             let ids = Vec::from_iter(entry.list_change_ids());
             // Damage has cut the log, or removed a change.
@@ -353,7 +373,17 @@ impl Backup {
         let (mut version_count, mut damaged_versions) = (0, Vec::new());
         let mut uncopied_versions = Vec::new();
         let mut sequences = progress.saturating_sub(CHANGES_PROGRESS)..end;
-        while let Some(versions) = self.take_versions(&mut sequences)? {
+        let mut sent_logs = BTreeMap::<Partition, SentLog>::new();
+        let mut branches = self.catalog.list_branch_positions()?.into_iter().peekable();
+        while !sequences.is_empty() {
+            while let Some(branch) = branches.next_if(|branch| branch.sequence <= sequences.start) {
+                let sent = sent_logs.entry(branch.partition).or_default();
+                restore.send_log_prefix(branch.partition, sent, branch.log_length).await?;
+            }
+            let mut page =
+                sequences.start..branches.peek().map_or(end, |next| next.sequence.min(end));
+            let versions = self.take_versions(&mut page)?.unwrap_or_default();
+            sequences.start = page.start;
             let mut expected = Vec::new();
             for version @ Version { id, entry, .. } in &versions {
                 match get_content_id(entry).filter(|id| undone_ids.contains(id)) {
@@ -381,7 +411,9 @@ impl Backup {
             if is_whole { Default::default() } else { self.plan_reservations(&stored)? };
         let mut last_entries = Vec::new();
         for partition in PARTITIONS {
-            let previous = restore.send_log(partition).await?;
+            let previous = restore
+                .send_log(partition, sent_logs.remove(&partition).unwrap_or_default())
+                .await?;
             let operations = reservations.remove(&partition);
             last_entries.extend(
                 operations.map(|operations| (partition, LogEntry { previous, operations })),

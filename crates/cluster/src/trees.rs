@@ -11,6 +11,7 @@ use deltastore_model::{
 };
 use deltastore_store::{
     Catalog, ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery,
+    VersionCursor,
 };
 use derive_new::new;
 use serde::{Deserialize, Serialize};
@@ -80,7 +81,7 @@ pub(crate) struct ListChangeVersions {
     pub number: ChangeNumber,
     pub range: PathRange,
     pub readable_paths: PathSet,
-    pub first_index: usize,
+    pub cursor: VersionCursor,
     pub limit: usize,
 }
 
@@ -89,16 +90,9 @@ impl Request for ListChangeVersions {
     type Reply = ChangeVersions;
 
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { depot, number, range, readable_paths, first_index, limit } = self;
+        let Self { depot, number, range, readable_paths, cursor, limit } = self;
         let list = move |catalog: &Catalog| {
-            catalog.list_change_versions(
-                &depot,
-                number,
-                &range,
-                &readable_paths,
-                first_index,
-                limit,
-            )
+            catalog.list_change_versions(&depot, number, &range, &readable_paths, &cursor, limit)
         };
         trees.catalog.run_job(false, list).await
     }

@@ -3,7 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use crate::change::encode_fields;
-use crate::{ChangeHeader, ChangeId, ChangeNumber, FilePath, LogDigest, VersionId};
+use crate::{
+    ChangeHeader, ChangeId, ChangeNumber, ErrorCode, FilePath, LogDigest, Name, Result, Version,
+    VersionId,
+};
+
+/// An attribute of the first version of a branch that is stored as copies: the JSON of its source and
+/// revision.
+pub const BRANCH_ORIGIN_ATTRIBUTE: &str = "branch_origin";
 
 /// The tree of a directory at a number of its depot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,6 +20,13 @@ pub struct SourceTree {
     pub number: ChangeNumber,
     /// The depot's digest at `number`. After a restore, that number may name another tree.
     pub digest: LogDigest,
+}
+
+impl SourceTree {
+    /// Returns the start of the folded paths in the tree.
+    pub fn get_folded_directory(&self) -> String {
+        format!("{}/", self.directory.get_folded())
+    }
 }
 
 /// Makes `destination`, a directory of the same depot, inherit the files of `source`.
@@ -34,6 +48,74 @@ impl Branch {
         let fields = (header.compute_hashed_fields(), source, destination, takes_newest);
         let mut hasher = blake3::Hasher::new_derive_key("deltastore branch id");
         hasher.update(&encode_fields(&fields)).finalize().into()
+    }
+
+    /// Returns the start of the inherited files' folded paths.
+    pub fn get_folded_destination(&self) -> String {
+        format!("{}/", self.destination.get_folded())
+    }
+
+    pub fn check_directories(&self) -> Result<()> {
+        check_directories(&self.source.directory, &self.destination)
+    }
+}
+
+fn check_directories(source: &FilePath, destination: &FilePath) -> Result<()> {
+    if source.get_folded().split('/').next() == Some(destination.get_depot()) {
+        return Ok(());
+    }
+    Err(ErrorCode::InvalidRequest.with_message(format!(
+        "destination={destination:?} is no directory in the depot of source={source:?}; \
+         `deltastore branch create` copies such a branch"
+    )))
+}
+
+/// Asks the leader of a depot's log for a `Branch`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchRequest {
+    /// An empty message is replaced by one that names the source and its number.
+    pub header: ChangeHeader,
+    pub source: FilePath,
+    /// By default, a number that covers every save which the asking site has acknowledged.
+    pub number: Option<ChangeNumber>,
+    pub destination: FilePath,
+    pub takes_newest: bool,
+}
+
+impl BranchRequest {
+    pub fn validate(&self) -> Result<()> {
+        self.header.check_limits()?;
+        check_directories(&self.source, &self.destination)
+    }
+
+    /// Returns the branch of the tree with `number` and `digest`.
+    pub fn create_branch(&self, number: ChangeNumber, digest: LogDigest) -> Branch {
+        let Self { mut header, source, destination, takes_newest, .. } = self.clone();
+        if header.message.is_empty() {
+            header.message =
+                format!("Branch {destination}/ from {source}/ at change {number}").into();
+        }
+        let source = SourceTree { directory: source, number, digest };
+        Branch { header, source, destination, takes_newest }
+    }
+}
+
+/// A branch with what the log has fixed for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NumberedBranch {
+    pub branch: Branch,
+    /// The change id of its inherited versions.
+    pub id: ChangeId,
+    pub number: ChangeNumber,
+    pub time_us: i64,
+    pub site: Name,
+}
+
+impl Version {
+    /// Returns whether this is a version with content that a branch has inherited from `copied_from`.
+    pub fn is_inherited(&self) -> bool {
+        let source = self.entry.copied_from.as_ref();
+        source.is_some_and(|source| self.change_id.compute_inherited_id(source.id) == self.id)
     }
 }
 

@@ -140,8 +140,8 @@ pub enum LogOperation {
     /// Keeps `depot`, if it has no number, out of the listings of several depots through `time_us`.
     /// It precedes an imported change with an earlier time, because such a listing has omitted it.
     Unlist { depot: String, time_us: i64 },
-    /// Creates a branch, which `site` asked for, and numbers it like a change. The catalog does not
-    /// implement it, and refuses its entry.
+    /// Creates a branch, which `site` asked for, and numbers it like a change, unless its destination
+    /// is taken. It is the only operation of its entry.
     Branch { branch: Box<Branch>, site: Name, time_us: i64 },
 }
 
@@ -158,6 +158,11 @@ impl LogEntry {
     pub fn compute_head(&self) -> LogHead {
         let digest = blake3::hash(&encode_fields(self)).into();
         LogHead { length: self.previous.length.saturating_add(1), digest }
+    }
+
+    pub fn get_branch(&self) -> Option<&Branch> {
+        let [LogOperation::Branch { branch, .. }] = &self.operations[..] else { return None };
+        Some(branch)
     }
 
     /// Returns the changes that this entry numbers.

@@ -26,7 +26,9 @@ mod stored_ids;
 mod tree_page;
 
 pub use attributes::Attributes;
-pub use branch::{Branch, BranchMerge, SourceTree};
+pub use branch::{
+    BRANCH_ORIGIN_ATTRIBUTE, Branch, BranchMerge, BranchRequest, NumberedBranch, SourceTree,
+};
 pub use change::{
     Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads,
     GIT_BRANCH_POINT_ATTRIBUTE, GIT_BRANCH_POINT_CLAIM, GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE,
@@ -48,7 +50,7 @@ pub use layout::{
 };
 pub use lock::{Lock, LockAction, LockBreak, LockOutcome, LockOwner, LockRequest};
 pub use message::{PageBudget, intern_message};
-pub use nested_paths::NestedPathFinder;
+pub use nested_paths::{NestedPathFinder, create_collision_error};
 pub use operation::{
     OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE, OperationMark, is_operation_attribute,
 };

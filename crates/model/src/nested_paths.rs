@@ -26,12 +26,15 @@ impl NestedPathFinder {
     }
 
     pub fn check_collisions(&self) -> Result<(), Error> {
-        let Some(path) = self.colliding_paths.first() else { return Ok(()) };
-        Err(ErrorCode::MultipleHeads.with_message(format!(
-            "path={path:?} is both a file and a directory; resolve that, or take the directory \
-             with `--on-conflict newest`"
-        )))
+        self.colliding_paths.first().map_or(Ok(()), |path| Err(create_collision_error(path)))
     }
+}
+
+pub fn create_collision_error(path: &FilePath) -> Error {
+    ErrorCode::MultipleHeads.with_message(format!(
+        "path={path:?} is both a file and a directory; resolve that, or take the directory with \
+         `--on-conflict newest`"
+    ))
 }
 
 #[cfg(test)]

@@ -72,8 +72,9 @@ async fn find_first_entry(node: &Node, prefix: &PathPrefix) -> Result<Option<Ent
         let page = node.search_changes(filter).await?;
         if let Some(change) = page.changes.first() {
             let paths = PathSet::for_prefix(prefix.as_str());
-            let mut page =
-                node.list_change_versions(depot, change.number, range, paths, 0, 1).await?;
+            let mut page = node
+                .list_change_versions(depot, change.number, range, paths, Default::default(), 1)
+                .await?;
             return Ok(page.versions.pop().map(|version| version.entry));
         }
         numbers = page.remaining;

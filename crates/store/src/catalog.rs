@@ -3,10 +3,14 @@
 //! The log holds the records in the order in which they were applied, and the index is derived
 //! from it. A sequence is an address in the log.
 
+mod branch_creation;
+mod branches;
 mod closed_times;
+mod defects;
 mod depot_log;
 mod file_ids;
 mod file_state;
+mod files;
 mod heads;
 mod keys;
 mod listing;
@@ -39,9 +43,11 @@ use crate::log::Log;
 use crate::replay::flush_index;
 use crate::reserve::{CatalogReserve, CatchUpGuard};
 use crate::{Result, StoreError};
+pub use branch_creation::BranchPlan;
+pub use branches::BranchPosition;
 use closed_times::ClosedTimeFile;
 pub use depot_log::AppliedEntry;
-pub use listing::{ContentReference, ListQuery};
+pub use listing::{ContentReference, FeedOffset, ListQuery};
 pub use locks::{LockCheck, LockQuery};
 pub use numbering_order::{Dependency, NumberingPlan, NumberingQuery};
 use pending_releases::ReleaseIndex;
@@ -68,7 +74,7 @@ pub struct LogPosition {
 pub enum Applied {
     /// The change is stored with this stamp, the smallest that was seen.
     Stored(Stamp),
-    /// Nothing was stored.
+    /// Nothing was stored. A missing parent may be inherited by a branch that is not applied.
     MissingParents(Vec<VersionId>),
 }
 
@@ -149,6 +155,7 @@ impl Catalog {
                 has_restamps: AtomicBool::new(false),
                 backlog_end: AtomicU64::new(u64::MAX),
                 reserved_head_count: AtomicU64::new(0),
+                branches: RwLock::default(),
             },
         };
         *catalog.session.write() = Some(catalog.begin_session(session)?);
@@ -309,6 +316,7 @@ impl Catalog {
         flush_index(&self.tables.log, &self.tables.index)
     }
 
+    /// Returns a stored version. `find_version` also finds inherited ones.
     pub fn get_version(&self, id: VersionId) -> Result<Option<Version>> {
         let _session = self.enter_session()?;
         let lookup = self

@@ -16,8 +16,9 @@ mod reserve;
 pub use blob::{BLOB_MEMORY_BYTES_MAX, Blob, BlobWriter};
 pub use catalog::trees::*;
 pub use catalog::{
-    Applied, AppliedEntry, Catalog, CatalogOptions, ChangeKey, ContentReference, Dependency,
-    ListQuery, LockCheck, LockQuery, LogPosition, NumberingPlan, NumberingQuery, Summary,
+    Applied, AppliedEntry, BranchPlan, BranchPosition, Catalog, CatalogOptions, ChangeKey,
+    ContentReference, Dependency, FeedOffset, ListQuery, LockCheck, LockQuery, LogPosition,
+    NumberingPlan, NumberingQuery, Summary,
 };
 pub use content::{
     Announcement, Confirmation, ContentInfo, ContentInput, ContentOptions, ContentStatistics,

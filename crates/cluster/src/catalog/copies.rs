@@ -33,8 +33,12 @@ impl Request for ListCopies {
 }
 
 impl CatalogReader {
-    /// Returns the reply of `ListCopies` for `version`, which a local replica has reported.
+    /// Returns the reply of `ListCopies` for the deletion `version`, which a local replica has reported.
     pub async fn list_copies(&self, version: &Version) -> Result<Vec<(VersionId, CopySource)>> {
+        // It has moved no file, and may be inherited.
+        if version.entry.parents.is_empty() {
+            return Ok(Vec::new());
+        }
         let view = &self.rpc.get_view();
         let partition = view.layout.get_partition(version.entry.path.get_depot());
         let replicas = view.get_replicas(view.get_site(), partition);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use deltastore_model::{ErrorCode, FileHeads, Name, Partition, PathPrefix, PathSet, Result};
-use deltastore_store::{Catalog, LogPosition};
+use deltastore_store::{Catalog, FeedOffset, LogPosition};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
@@ -30,22 +30,25 @@ struct FeedCursor {
 pub(crate) struct ListChanges {
     paths: PathSet,
     after: LogPosition,
+    /// See `FeedOffset`.
+    folded_path: String,
     as_of: LogPosition,
     limit: usize,
 }
 
 impl Request for ListChanges {
     type Handler = CatalogReader;
-    type Reply = (Vec<FileHeads>, OmittedHeads, u64);
+    type Reply = (Vec<FileHeads>, OmittedHeads, FeedOffset);
 
     async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { paths, after, as_of, limit } = self;
+        let Self { paths, after, folded_path, as_of, limit } = self;
         let limit = limit.clamp(1, FEED_PAGE_COUNT_MAX);
         let read = move |catalog: &Catalog| {
-            let (mut files, sequence) =
-                catalog.list_changed_files(&paths, after.sequence, as_of.sequence, limit)?;
+            let offset = FeedOffset { sequence: after.sequence, folded_path };
+            let (mut files, next) =
+                catalog.list_changed_files(&paths, &offset, as_of.sequence, limit)?;
             let omitted = OmittedHeads::split_files(&mut files);
-            Ok((files, omitted, sequence))
+            Ok((files, omitted, next))
         };
         reader.read_at_positions(vec![after, as_of], read).await
     }
@@ -81,10 +84,15 @@ impl CatalogReader {
             ErrorCode::InvalidRequest.with_message(message)
         })?;
         let scope = ("feed", prefix.as_str());
+        // Each of the last two fields may be absent.
         let decode_single =
             |_| self.decode_cursor(scope, cursor).map(|cursor| (cursor, Vec::new()));
-        let (FeedCursor { after, mut as_of }, others): (_, Vec<Pin>) =
-            self.decode_cursor(scope, cursor).or_else(decode_single)?;
+        let decode_pair = |_| {
+            let pair = self.decode_cursor(scope, cursor).or_else(decode_single);
+            pair.map(|pair| (pair, String::new()))
+        };
+        let ((FeedCursor { after, mut as_of }, others), folded_path): ((_, Vec<Pin>), String) =
+            self.decode_cursor(scope, cursor).or_else(decode_pair)?;
         let partition = self.rpc.get_view().layout.get_partition(depot);
         let deadline = Instant::now() + REQUEST_TIMEOUT;
         for after in [after].into_iter().chain(others) {
@@ -93,10 +101,11 @@ impl CatalogReader {
                 None => retry_until(deadline, |_| self.pin_replica(partition, &after.node)).await?,
             };
             let Some(Pin { position: as_of, mut equals, .. }) = pin else { continue };
-            let request = ListChanges { paths: paths.clone(), after: after.position, as_of, limit };
+            let (paths, folded_path) = (paths.clone(), folded_path.clone());
+            let request = ListChanges { paths, after: after.position, folded_path, as_of, limit };
             let view = self.rpc.get_view();
             let outcome = timeout_at(deadline, self.call_pinned(&view, &after.node, request)).await;
-            let Ok((mut files, omitted, sequence)) =
+            let Ok((mut files, omitted, FeedOffset { sequence, folded_path })) =
                 outcome.map_err(|_| Failure::from_timeout())?
             else {
                 continue;
@@ -108,7 +117,7 @@ impl CatalogReader {
             let cursor = FeedCursor { after, as_of: has_more.then_some(as_of) };
             return Ok(FeedPage {
                 files,
-                cursor: self.encode_cursor(scope, &(cursor, equals)),
+                cursor: self.encode_cursor(scope, &(cursor, equals, folded_path)),
                 has_more,
             });
         }

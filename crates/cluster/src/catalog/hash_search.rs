@@ -55,11 +55,15 @@ impl Request for SearchHashes {
                 let is_selected = |entry: &Entry| {
                     entry.content.is_some_and(|content| hashes.contains(&content.hash))
                 };
-                catalog.scan_versions(
-                    start_sequence..end.sequence,
-                    STEP_VERSION_COUNT,
-                    &is_selected,
-                )
+                let sequences = start_sequence..end.sequence;
+                let (stored, next) =
+                    catalog.scan_versions(sequences, STEP_VERSION_COUNT, &is_selected)?;
+                let mut versions = Vec::new();
+                for version in stored {
+                    let inheritors = catalog.list_inheritors(&version)?;
+                    versions.extend([version].into_iter().chain(inheritors));
+                }
+                Ok((versions, next))
             };
             let mut found;
             (found, start_sequence) = reader.read_at_positions(vec![end], scan).await?;

@@ -10,13 +10,13 @@ use tokio::time::Instant;
 use super::cursor::{Pin, create_expiry_error};
 use super::state::CatalogReader;
 use crate::api::LogPage;
-use crate::replication::SHORT_ENTRY_COUNT;
+use crate::replication::{SHORT_ENTRY_COUNT, VersionKey};
 use crate::rpc::{Failure, FanOut, Outcome, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
 
 /// Keeps a page of the largest versions within one message.
 const LOG_PAGE_COUNT_MAX: usize = 1000;
 
-/// Returns the heads of `path` after applying the changes that hold `required_ids`.
+/// Returns the heads of `path` after applying the changes or the branch that hold `required_ids`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetHeads {
     path: FilePath,
@@ -40,14 +40,15 @@ impl Request for GetHeads {
 
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Heads> {
         let partition = view.layout.get_partition(self.path.get_depot());
-        let start_id = reader.replica.check_ready(view, partition)?;
+        let start_id = reader.replicator.check_readable(view, partition)?;
         reader.run_deferred_repairs(view, partition).await?;
         let Self { path, mut required_ids, includes_versions } = self;
         let read_ids = || reader.catalog.access_store(|catalog| catalog.get_head_ids(&path));
         let mut ids = read_ids()?;
         required_ids.retain(|id| ids.binary_search(id).is_err());
         if !required_ids.is_empty() {
-            let repair = reader.replicator.ensure_versions(view, partition, required_ids, None);
+            let keys = required_ids.into_iter().map(|id| VersionKey::new(&path, id)).collect();
+            let repair = reader.replicator.ensure_versions(view, partition, keys, None);
             repair.await.map_err(Failure::into_read_failure)?;
             ids = read_ids()?;
         }

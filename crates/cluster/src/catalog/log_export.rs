@@ -234,12 +234,8 @@ impl CatalogReader {
             true => view.get_site_peers(view.get_site()),
             false => replicas.collect(),
         };
-        let fetch = |peer| {
-            let version_ids = version_ids.clone();
-            let request = FetchChanges { version_ids, ancestor_count: 0 };
-            self.rpc.call_peer(&view, &peer, request)
-        };
+        let fetch = |peer| self.rpc.call_peer(&view, &peer, FetchChanges::new(version_ids.clone()));
         let export = self.rpc.try_in_order(sources, fetch);
-        Ok(JobContext::from_class(JobClass::Maintenance).run_async(export).await?)
+        Ok(JobContext::from_class(JobClass::Maintenance).run_async(export).await?.into_changes()?)
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::state::CatalogReader;
-use crate::replication::SHORT_ENTRY_COUNT;
+use crate::replication::{SHORT_ENTRY_COUNT, VersionKey};
 use crate::rpc::{Failure, Health, Outcome, Peer, REQUEST_TIMEOUT, Request, View, retry_until};
 
 const ID_COUNT_PER_REQUEST: usize = 512;
@@ -21,12 +21,13 @@ const REQUEST_CONCURRENCY: usize = 8;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindVersions {
     partition: Partition,
-    ids: Vec<VersionId>,
+    keys: Vec<VersionKey>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FoundVersions {
     versions: Vec<Version>,
+    /// Whether the replica can deny the others.
     is_ready: bool,
 }
 
@@ -36,14 +37,26 @@ impl Request for FindVersions {
     const IS_EPOCH_BOUND: bool = true;
 
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<FoundVersions> {
-        let start_id = reader.replica.check_ready(view, self.partition);
-        let is_short = self.ids.len() <= SHORT_ENTRY_COUNT;
+        let Self { partition, keys } = self;
+        let start_id = reader.replica.check_ready(view, partition);
+        let is_short = keys.len() <= SHORT_ENTRY_COUNT;
         let find = move |reader: &CatalogReader| {
-            let results =
-                self.ids.iter().filter_map(|&id| reader.catalog.get_version(id).transpose());
-            reader.catalog.check_result(results.collect())
+            let (mut versions, mut missing_keys) = reader.find_local_versions(keys)?;
+            if start_id.is_err() || missing_keys.is_empty() {
+                return Ok((versions, start_id));
+            }
+            // Another site may have applied such a branch. It leaves this list once it is applied here.
+            let destinations = reader.replicator.list_undecided_destinations(partition)?;
+            let later_versions;
+            (later_versions, missing_keys) = reader.find_local_versions(missing_keys)?;
+            versions.extend(later_versions);
+            let mut paths =
+                missing_keys.iter().filter_map(|key| Some(key.path.as_ref()?.get_folded()));
+            let is_undecided =
+                paths.any(|path| destinations.iter().any(|other| path.starts_with(other)));
+            Outcome::Ok((versions, if is_undecided { Err(Failure::NotReady) } else { start_id }))
         };
-        let versions = reader.executor.run_job(reader, is_short, find).await?;
+        let (versions, start_id) = reader.executor.run_job(reader, is_short, find).await?;
         Ok(FoundVersions {
             versions,
             is_ready: start_id.and_then(|id| reader.replica.check_start(id)).is_ok(),
@@ -74,6 +87,21 @@ fn list_required_sites(view: &View) -> Vec<&Site> {
 }
 
 impl CatalogReader {
+    /// Returns the versions of `keys` that this node has, and the other keys.
+    fn find_local_versions(
+        &self,
+        keys: Vec<VersionKey>,
+    ) -> Outcome<(Vec<Version>, Vec<VersionKey>)> {
+        let (mut versions, mut missing_keys) = (Vec::new(), Vec::new());
+        for key in keys {
+            match self.catalog.check_result(self.catalog.find_version(key.path.as_ref(), key.id))? {
+                Some(version) => versions.push(version),
+                None => missing_keys.push(key),
+            }
+        }
+        Ok((versions, missing_keys))
+    }
+
     /// Has the replicas of `site` read the record of `version`, which makes them notice damage.
     /// Fails unless a majority of them has the record.
     pub async fn verify_record(
@@ -91,7 +119,8 @@ impl CatalogReader {
             peers = replicas.iter().collect();
         }
         let find = |peer| {
-            self.rpc.call_peer(view, peer, FindVersions { partition, ids: vec![version.id] })
+            let keys = vec![VersionKey::new(&version.entry.path, version.id)];
+            self.rpc.call_peer(view, peer, FindVersions { partition, keys })
         };
         let replies = futures::future::join_all(peers.into_iter().map(find)).await;
         let count = replies.iter().flatten().filter(|reply| !reply.versions.is_empty()).count();
@@ -119,11 +148,14 @@ impl CatalogReader {
         path: &FilePath,
         id: VersionId,
     ) -> Result<Version> {
-        if let Ok(Some(version)) = self.catalog.access_store(|catalog| catalog.get_version(id)) {
+        if let Ok(Some(version)) =
+            self.catalog.access_store(|catalog| catalog.find_version(Some(path), id))
+        {
             return select_version(Some(version), path, id);
         }
         let partition = self.rpc.get_view().layout.get_partition(path.get_depot());
-        let (mut found, outcome) = Box::pin(self.find_versions(partition, &[id])).await;
+        let keys = [VersionKey::new(path, id)];
+        let (mut found, outcome) = Box::pin(self.find_versions(partition, &keys)).await;
         outcome?;
         let version =
             found.remove(&id).inspect(|version| self.version_cache.insert_version(version.clone()));
@@ -146,8 +178,9 @@ impl CatalogReader {
         let mut batches = Vec::new();
         for (&partition, indexes) in &groups {
             batches.push(async move {
-                let ids: Vec<_> = indexes.iter().map(|&index| requests[index].1).collect();
-                (indexes, self.find_versions_in_batches(partition, &ids).await)
+                let selected = indexes.iter().map(|&index| &requests[index]);
+                let keys = Vec::from_iter(selected.map(|(path, id)| VersionKey::new(path, *id)));
+                (indexes, self.find_versions_in_batches(partition, &keys).await)
             });
         }
         let mut results = Vec::with_capacity(requests.len());
@@ -184,14 +217,14 @@ impl CatalogReader {
         view: &Arc<View>,
         versions: &[(Partition, VersionId)],
     ) -> BTreeMap<VersionId, ContentHash> {
-        let mut groups = BTreeMap::<Partition, Vec<VersionId>>::new();
+        let mut groups = BTreeMap::<Partition, Vec<VersionKey>>::new();
         for &(partition, id) in versions {
-            groups.entry(partition).or_default().push(id);
+            groups.entry(partition).or_default().push(id.into());
         }
         let mut hashes = BTreeMap::new();
-        for (partition, ids) in groups {
+        for (partition, keys) in groups {
             let find = |peer| {
-                self.rpc.call_peer(view, &peer, FindVersions { partition, ids: ids.clone() })
+                self.rpc.call_peer(view, &peer, FindVersions { partition, keys: keys.clone() })
             };
             let found =
                 self.rpc.try_in_order(view.get_replicas(view.get_site(), partition), find).await;
@@ -203,16 +236,16 @@ impl CatalogReader {
         hashes
     }
 
-    /// Like `find_versions`, for any number of `ids`. It starts no batch after one has failed, since
+    /// Like `find_versions`, for any number of `keys`. It starts no batch after one has failed, since
     /// each would take as long to fail.
     pub(crate) async fn find_versions_in_batches(
         self: &Arc<Self>,
         partition: Partition,
-        ids: &[VersionId],
+        keys: &[VersionKey],
     ) -> (VersionMap, Outcome<()>) {
         let (mut found, mut outcome) = (VersionMap::new(), Ok(()));
         let (mut batches, mut searches) =
-            (ids.chunks(ID_COUNT_PER_REQUEST), FuturesUnordered::new());
+            (keys.chunks(ID_COUNT_PER_REQUEST), FuturesUnordered::new());
         loop {
             while outcome.is_ok()
                 && searches.len() < REQUEST_CONCURRENCY
@@ -232,21 +265,21 @@ impl CatalogReader {
     pub(crate) async fn find_versions(
         self: &Arc<Self>,
         partition: Partition,
-        ids: &[VersionId],
+        keys: &[VersionKey],
     ) -> (VersionMap, Outcome<()>) {
         let found = parking_lot::Mutex::new(VersionMap::new());
         let search = |_| async {
             let view = self.rpc.get_view();
             let ask_replica = |peer: Arc<Peer>| {
                 let (view, found) = (&view, &found);
-                let mut missing_ids = ids.to_vec();
-                missing_ids.retain(|id| !found.lock().contains_key(id));
+                let mut missing_keys = keys.to_vec();
+                missing_keys.retain(|key| !found.lock().contains_key(&key.id));
                 async move {
-                    let request = FindVersions { partition, ids: missing_ids };
+                    let request = FindVersions { partition, keys: missing_keys };
                     let reply = self.rpc.call_peer(view, &peer, request).await?;
                     let mut found = found.lock();
                     found.extend(reply.versions.into_iter().map(|version| (version.id, version)));
-                    Ok((ids.iter().all(|id| found.contains_key(id)), reply.is_ready))
+                    Ok((keys.iter().all(|key| found.contains_key(&key.id)), reply.is_ready))
                 }
             };
             self.search_replicas(&view, partition, ask_replica).await

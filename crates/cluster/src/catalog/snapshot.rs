@@ -17,12 +17,16 @@ use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request, View};
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetSnapshot(pub(super) Vec<Partition>);
 
+/// What the heads of a partition's files depend on: its changes, and the length of its log up to the last
+/// branch.
+type StateSummary = (Summary, u64);
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Snapshot {
     pub(super) position: LogPosition,
     /// The ready partitions, with their summaries at `position` unless they were changing or
     /// need a repair.
-    pub(super) summaries: BTreeMap<Partition, Option<Summary>>,
+    pub(super) summaries: BTreeMap<Partition, Option<StateSummary>>,
     deferred_repairs: Vec<DeferredRepair>,
 }
 
@@ -33,10 +37,10 @@ impl Request for GetSnapshot {
 
     async fn serve(mut self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Snapshot> {
         let start_id = reader.replica.get_start_id();
-        self.0.retain(|&partition| reader.replica.check_ready(view, partition).is_ok());
-        let before = BTreeMap::from_iter(reader.replicator.summarize_partitions(&self.0)?);
+        self.0.retain(|&partition| reader.replicator.check_readable(view, partition).is_ok());
+        let before = reader.summarize_states(&self.0)?;
         let position = reader.catalog.get_position();
-        let after = BTreeMap::from_iter(reader.replicator.summarize_partitions(&self.0)?);
+        let after = reader.summarize_states(&self.0)?;
         reader.replica.check_start(start_id)?;
         let deferred_repairs: Vec<_> =
             self.0.iter().flat_map(|&partition| reader.list_deferred_repairs(partition)).collect();
@@ -78,7 +82,7 @@ impl Request for RepairFrom {
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<LogPosition> {
         let start_id = reader.replica.get_start_id();
         for &partition in &self.partitions {
-            reader.replica.check_ready(view, partition)?;
+            reader.replicator.check_readable(view, partition)?;
         }
         if self.is_deferred {
             self.repairs.into_iter().for_each(|repair| reader.add_deferred_repair(repair));
@@ -121,6 +125,19 @@ fn select_quorum(
 }
 
 impl CatalogReader {
+    /// Returns the summaries of those of `partitions` that are not empty.
+    fn summarize_states(
+        &self,
+        partitions: &[Partition],
+    ) -> Outcome<BTreeMap<Partition, StateSummary>> {
+        let add_branches = |(partition, summary)| {
+            let head =
+                self.catalog.access_store(|catalog| catalog.get_last_branch_head(partition))?;
+            Ok((partition, (summary, head.length)))
+        };
+        self.replicator.summarize_partitions(partitions)?.into_iter().map(add_branches).collect()
+    }
+
     pub(super) async fn pull_partitions(
         &self,
         view: &Arc<View>,
@@ -133,7 +150,12 @@ impl CatalogReader {
             return Err(Failure::NotReady);
         }
         let pull = self.replicator.pull_changes(view, (&peer, &roots), partitions, &[ALL_TIMES_US]);
-        pull.await.map(drop).map_err(Failure::into_read_failure)
+        pull.await.map_err(Failure::into_read_failure)?;
+        for &(partition, head) in &roots.branch_heads {
+            let transfer = Box::pin(self.replicator.learn_log(view, partition, head, &peer));
+            transfer.await.map_err(Failure::into_read_failure)?;
+        }
+        Ok(())
     }
 
     /// Returns whether a quorum has the state `pin`, or answers no read without it.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use deltastore_model::api::convert_time;
 use deltastore_model::{
-    ChangeId, ClosedTimes, ErrorCode, FilePath, LockAction, LockOutcome, LockRequest, LogHead,
-    LogOperation, Name, NumberQuery, Partition, Site, SiteState, VersionId,
+    BranchRequest, ChangeId, ClosedTimes, Error, ErrorCode, FilePath, LockAction, LockOutcome,
+    LockRequest, LogHead, LogOperation, Name, NumberQuery, Partition, Site, SiteState, VersionId,
 };
 use deltastore_runtime::progress::run_until_stalled;
 use deltastore_store::Catalog;
@@ -19,9 +19,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
+use super::branches::CreatedBranch;
 use super::state::{DepotLog, Leadership, Submission, list_candidates};
 use crate::consensus::{Vote, VotingRule};
-use crate::replication::LearnLog;
+use crate::replication::{LearnLog, VersionKey};
 use crate::rpc::{
     Failure, FanOut, Health, Outcome, Peer, Request, View, compute_encoded_size,
     compute_transfer_timeout,
@@ -54,6 +55,7 @@ pub(super) enum Command {
         close_time_us: Option<i64>,
     },
     Lock(LockRequest),
+    Branch(Box<BranchRequest>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,6 +73,7 @@ pub(crate) struct Decision {
     pub(super) lock_outcome: Option<LockOutcome>,
     /// Replaces `lock_outcome`; see `decide_acquisition`.
     pub(super) unconfirmed_path: Option<FilePath>,
+    pub(super) branch: Option<Box<CreatedBranch>>,
     /// For `NumberDepot`, the leader's `ClosedTimes::get_named_time_us`.
     pub(super) closed_time_us: Option<i64>,
     /// Whether another node may have received the command, and may still carry it out.
@@ -133,6 +136,7 @@ impl SubmitCommand {
         }
         let (required_ids, mut unconfirmed_path) =
             (Box::pin(self.collect_required_changes(log, view)).await?, None);
+        let mut branch = None;
         let decide = async {
             let (target, open) = ((partition, start_id), ClosedTimes::default());
             let (depot, time_us) = match &self.command {
@@ -142,6 +146,13 @@ impl SubmitCommand {
                     let (head, path) =
                         Box::pin(log.decide_acquisition(view, target, request, site)).await?;
                     unconfirmed_path = path;
+                    return Ok(head);
+                }
+                Command::Branch(request) => {
+                    let (site, _) = view.layout.find_node(&self.sender).ok_or(Failure::Absent)?;
+                    let (head, created) =
+                        Box::pin(log.decide_branch(view, target, request, site)).await?;
+                    branch = Some(created.into());
                     return Ok(head);
                 }
                 Command::Lock(request) => {
@@ -194,6 +205,7 @@ impl SubmitCommand {
             closed_time_us,
             lock_outcome,
             unconfirmed_path,
+            branch,
             has_other_receiver: false,
         }))
     }
@@ -242,7 +254,7 @@ impl SubmitCommand {
                 }
                 Ok(ids)
             }
-            Command::Lock(_) => Ok(Vec::new()),
+            Command::Lock(_) | Command::Branch(_) => Ok(Vec::new()),
         }
     }
 }
@@ -304,6 +316,26 @@ impl DepotLog {
             }
         }
         Err(Failure::Restarted)
+    }
+
+    /// Fails at once if this node cannot have `subject`, such as locks, decided and applied here.
+    pub(super) fn check_reachable_voters(
+        &self,
+        view: &View,
+        partition: Partition,
+        subject: &str,
+    ) -> Result<(), Error> {
+        if !VotingRule::create_log_majority(view, partition).is_reachable(view) {
+            return Err(ErrorCode::InsufficientSites.with_message(format!(
+                "{subject} need a majority of sites, which site={} does not reach; retry when it does",
+                self.rpc.site_name
+            )));
+        }
+        if !VotingRule::create_site_quorum(view.get_site(), partition).is_reachable(view) {
+            let message = format!("node={} reaches no quorum of its site", view.name);
+            return Err(Failure::NoReply(message).into());
+        }
+        Ok(())
     }
 
     /// Makes a quorum of this site apply the log that `decision` names.
@@ -429,12 +461,14 @@ impl DepotLog {
         partition: Partition,
         ids: &[VersionId],
     ) -> Outcome<Vec<VersionId>> {
+        let keys = Vec::from_iter(ids.iter().copied().map(VersionKey::from));
         let (mut found, outcome) =
-            self.catalog_reader.find_versions_in_batches(partition, ids).await;
+            self.catalog_reader.find_versions_in_batches(partition, &keys).await;
         found.retain(|_, version| {
             view.layout.get_partition(version.entry.path.get_depot()) == partition
         });
-        let change_ids = found.values().map(|version| version.change_id).collect();
+        let stored = found.values().filter(|version| !version.is_inherited());
+        let change_ids = stored.map(|version| version.change_id).collect();
         self.replicator.ensure_changes(view, partition, change_ids, None).await?;
         outcome?;
         Ok(ids.iter().copied().filter(|id| !found.contains_key(id)).collect())

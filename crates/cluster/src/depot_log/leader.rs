@@ -289,6 +289,17 @@ impl Leader {
         }
     }
 
+    /// Appends an entry with only the branch of `operation`, at a time that is not closed.
+    fn push_branch(&mut self, mut operation: LogOperation) {
+        if let LogOperation::Branch { branch, time_us, .. } = &mut operation
+            && let Some(closed_time_us) =
+                self.closed_times.get_depot_time_us(branch.destination.get_depot())
+        {
+            *time_us = closed_time_us.saturating_add(1).max(*time_us);
+        }
+        self.suffix.push_entry(vec![operation]);
+    }
+
     /// Starts a round if a change or a submission is ready for one.
     async fn propose_operations(&mut self) -> Outcome<()> {
         let (entry_count, mut needs_clocks) = (self.suffix.entries.len(), false);
@@ -306,8 +317,12 @@ impl Leader {
             }
             replies.push(submission.reply);
         }
+        let (branches, operations): (Vec<_>, Vec<_>) = operations
+            .into_iter()
+            .partition(|operation| matches!(operation, LogOperation::Branch { .. }));
         let operations = self.remove_repeated_requests(operations)?;
         self.push_operations(&operations);
+        branches.into_iter().for_each(|operation| self.push_branch(operation));
         if self.suffix.entries.len() > entry_count || !replies.is_empty() || needs_clocks {
             self.start_round(closed_times, replies);
         }

@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use super::commands::Command;
 use super::state::DepotLog;
-use crate::consensus::VotingRule;
 use crate::replication::LearnLog;
 use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
 
@@ -103,16 +102,7 @@ impl DepotLog {
     ) -> Result<LockOutcome> {
         let (view, mut deadline) = (self.rpc.get_view(), Instant::now() + REQUEST_TIMEOUT);
         let partition = view.layout.get_partition(request.validate()?);
-        if !VotingRule::create_log_majority(&view, partition).is_reachable(&view) {
-            return Err(ErrorCode::InsufficientSites.with_message(format!(
-                "locks need a majority of sites, which site={} does not reach; retry when it does",
-                self.rpc.site_name
-            )));
-        }
-        if !VotingRule::create_site_quorum(view.get_site(), partition).is_reachable(&view) {
-            let message = format!("node={} reaches no quorum of its site", view.name);
-            return Err(Failure::NoReply(message).into());
-        }
+        self.check_reachable_voters(&view, partition, "locks")?;
         let request = &request;
         let submit = |attempt_index| async move {
             let (view, command) = (self.rpc.get_view(), Command::Lock(request.clone()));

@@ -1,7 +1,8 @@
-//! The depot log: numbers for changes, and locks. `docs/contributor/depot-log.md` explains the
+//! The depot log: numbers for changes, branches and locks. `docs/contributor/depot-log.md` explains the
 //! protocol.
 
 mod acquisition;
+mod branches;
 mod commands;
 mod leader;
 mod lock_confirmation;
@@ -11,6 +12,8 @@ mod save_check;
 mod state;
 mod worker;
 
+pub use branches::CreatedBranch;
+pub(crate) use branches::ListBranches;
 pub(crate) use commands::{ListUnnumbered, SubmitCommand};
 pub(crate) use lock_confirmation::ConfirmLocks;
 pub(crate) use locks::ListLocks;

@@ -189,7 +189,7 @@ impl DepotLog {
         deadline: Instant,
     ) -> bool {
         let deadline = deadline.min(Instant::now() + CHANGE_SEARCH_TIMEOUT);
-        let ids = [id.get_version_id(0)];
+        let ids = [id.get_version_id(0).into()];
         let search = timeout_at(deadline, self.catalog_reader.find_versions(partition, &ids));
         search.await.is_ok_and(|(found, _)| !found.is_empty())
     }

@@ -21,7 +21,8 @@ use crate::content::{
     PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
 };
 use crate::depot_log::{
-    ConfirmLocks, FindBlockingLocks, FindNumber, ListLocks, ListUnnumbered, SubmitCommand,
+    ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches, ListLocks, ListUnnumbered,
+    SubmitCommand,
 };
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
@@ -144,6 +145,7 @@ define_request_kinds! {
     104 => RestoreContent at restorer,
     109 => ListRecordPaths at announcer,
     110 => GetRebuildStates at deferred_rebuilds,
+    120 => ListBranches at depot_log,
     130 => FindFeedStart at catalog_reader,
     131 => FindSharedNumber at trees,
 }

@@ -1,14 +1,16 @@
-//! The public methods of a node for change numbers and locks.
+//! The public methods of a node for change numbers, branches and locks.
 
 use std::time::Duration;
 
 use deltastore_model::{
-    ChangeNumber, Lock, LockOutcome, LockRequest, NumberQuery, NumberedChange, Result,
+    BranchRequest, ChangeNumber, Lock, LockOutcome, LockRequest, NumberQuery, NumberedBranch,
+    NumberedChange, PathPrefix, Result,
 };
 use deltastore_store::LockQuery;
 use tokio::time::Instant;
 
 use super::Node;
+use crate::depot_log::CreatedBranch;
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 
 /// Each `depot` is folded, as `FilePath::get_depot` returns it.
@@ -61,6 +63,18 @@ impl Node {
     /// after `outcome_unknown` the caller repeats `request`.
     pub async fn submit_lock_request(&self, request: LockRequest) -> Result<LockOutcome> {
         self.depot_log.submit_lock_request(request).await
+    }
+
+    /// Creates a branch, and returns it once this site has applied it. After `outcome_unknown` the
+    /// caller repeats `request`. An equal branch without saves is returned too.
+    pub async fn create_branch(&self, request: BranchRequest) -> Result<CreatedBranch> {
+        self.depot_log.create_branch(request).await
+    }
+
+    /// Returns the branches that this site knows and whose destinations have a path under `prefix`, by
+    /// depot and number.
+    pub async fn list_branches(&self, prefix: &PathPrefix) -> Result<Vec<NumberedBranch>> {
+        self.depot_log.list_branches(prefix).await
     }
 
     /// Returns the locks that this site knows, in order of their folded paths.

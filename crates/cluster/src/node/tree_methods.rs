@@ -9,6 +9,7 @@ use deltastore_model::{
 };
 use deltastore_store::{
     ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery, ListQuery,
+    VersionCursor,
 };
 use tokio::time::Instant;
 
@@ -99,14 +100,14 @@ impl Node {
     }
 
     /// Returns change `number` with up to `limit` versions in both `range` and `readable_paths`,
-    /// from entry `first_index` on.
+    /// from `cursor` on.
     pub async fn list_change_versions(
         &self,
         depot: &str,
         number: ChangeNumber,
         range: PathRange,
         readable_paths: PathSet,
-        first_index: usize,
+        cursor: VersionCursor,
         limit: usize,
     ) -> Result<ChangeVersions> {
         let request = ListChangeVersions {
@@ -114,7 +115,7 @@ impl Node {
             number,
             range,
             readable_paths,
-            first_index,
+            cursor,
             limit,
         };
         self.trees.call_replica(depot, NumberQuery::Number(number), request).await

@@ -1,12 +1,18 @@
 //! Applying changes after their parents, fetching those that this replica lacks.
+//!
+//! An inherited parent is in no change. It exists once the depot log is applied up to its branch, so a
+//! replica that has none of the requested versions names its next branch instead.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::sync::Arc;
 
-use deltastore_model::{ChangeId, ChangeRecord, Layout, Partition, Stamp, VersionId};
+use deltastore_model::{
+    ChangeId, ChangeRecord, FilePath, Layout, LogHead, Partition, Stamp, VersionId,
+};
 use deltastore_runtime::MESSAGE_BYTES_MAX;
 use deltastore_scheduler::{JobClass, JobContext};
-use deltastore_store::Applied;
+use deltastore_store::{Applied, Catalog};
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 
 use super::state::{REPLY_BYTES_TARGET, Replicator, SHORT_ENTRY_COUNT};
@@ -21,17 +27,60 @@ const ORPHAN_BYTES_MAX: usize = 4 << 20;
 const STEP_LENGTH: usize = 256;
 const THROTTLED_STEP_LENGTH: usize = 64;
 
+/// The id of a version. An inherited one without a child is found only with its path.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct VersionKey {
+    pub id: VersionId,
+    pub path: Option<FilePath>,
+}
+
+impl From<VersionId> for VersionKey {
+    fn from(id: VersionId) -> Self {
+        Self { id, path: None }
+    }
+}
+
+impl VersionKey {
+    pub fn new(path: &FilePath, id: VersionId) -> Self {
+        Self { id, path: Some(path.clone()) }
+    }
+}
+
+/// Returns the keys of those parents in `record` that have `ids`.
+fn list_parent_keys(record: &ChangeRecord, ids: Vec<VersionId>) -> Vec<VersionKey> {
+    let (mut ids, entries) = (BTreeSet::from_iter(ids), record.change.get_entries().iter());
+    let keys =
+        entries.flat_map(|entry| entry.parents.iter().map(|&id| VersionKey::new(&entry.path, id)));
+    keys.filter(|key| ids.remove(&key.id)).collect()
+}
+
 /// Returns the changes that hold a prefix of `version_ids`, then up to `ancestor_count` changes
 /// that hold their ancestors, breadth first.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FetchChanges {
-    pub version_ids: Vec<VersionId>,
-    pub ancestor_count: usize,
+    version_ids: Vec<VersionId>,
+    ancestor_count: usize,
+    /// If the caller takes a branch instead: the partition, and the length of its log before it found
+    /// the versions missing.
+    log: Option<(Partition, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Fetched {
+    Changes(Vec<ChangeRecord>),
+    /// The chosen log up to the first branch that the caller lacks.
+    Branch(LogHead),
+}
+
+impl Fetched {
+    pub fn into_changes(self) -> Outcome<Vec<ChangeRecord>> {
+        if let Self::Changes(records) = self { Ok(records) } else { Err(Failure::Absent) }
+    }
 }
 
 impl Request for FetchChanges {
     type Handler = Replicator;
-    type Reply = Vec<ChangeRecord>;
+    type Reply = Fetched;
 
     /// Catch-up transfers many changes, and a request few.
     fn is_bulk(&self) -> bool {
@@ -43,19 +92,27 @@ impl Request for FetchChanges {
         if self.is_bulk() { REPLY_BYTES_TARGET as u64 } else { 0 }
     }
 
-    async fn serve(
-        self,
-        replicator: &Arc<Replicator>,
-        _: &Arc<View>,
-    ) -> Outcome<Vec<ChangeRecord>> {
-        replicator
-            .executor
-            .run_index_job(replicator, move |replicator| self.read_changes(replicator))
-            .await
+    async fn serve(self, replicator: &Arc<Replicator>, _: &Arc<View>) -> Outcome<Fetched> {
+        let log = self.log;
+        let read = move |replicator: &Replicator| self.read_changes(replicator);
+        match (replicator.executor.run_index_job(replicator, read).await, log) {
+            (Err(Failure::Absent), Some((partition, length)))
+                if !replicator.replica.read_state().is_diverged(partition) =>
+            {
+                let find = |catalog: &Catalog| catalog.find_next_branch_head(partition, length);
+                replicator.catalog.access_store(find)?.map(Fetched::Branch).ok_or(Failure::Absent)
+            }
+            (outcome, _) => outcome.map(Fetched::Changes),
+        }
     }
 }
 
 impl FetchChanges {
+    /// Asks for the changes that hold `version_ids`, and nothing else.
+    pub fn new(version_ids: Vec<VersionId>) -> Self {
+        Self { version_ids, ancestor_count: 0, log: None }
+    }
+
     fn read_changes(self, replicator: &Replicator) -> Outcome<Vec<ChangeRecord>> {
         let mut ancestor_count = self.ancestor_count.min(ANCESTOR_COUNT_MAX);
         let mut queue = VecDeque::from(self.version_ids);
@@ -86,6 +143,13 @@ impl FetchChanges {
     }
 }
 
+/// A log that ends with a branch, which `source` has applied and this replica may need.
+pub(super) struct MissingBranch {
+    pub partition: Partition,
+    pub head: LogHead,
+    pub source: Arc<Peer>,
+}
+
 /// Changes that wait for their parents. They are applied as those arrive, in whatever order.
 #[derive(Default)]
 pub(super) struct Orphans {
@@ -93,8 +157,8 @@ pub(super) struct Orphans {
     records: BTreeMap<ChangeId, (ChangeRecord, usize)>,
     /// The versions in `records`.
     version_ids: BTreeSet<VersionId>,
-    /// By missing parent.
-    children: BTreeMap<VersionId, BTreeSet<ChangeId>>,
+    /// By missing parent, with its key.
+    children: BTreeMap<VersionId, (VersionKey, BTreeSet<ChangeId>)>,
     /// The encoded size of `records`.
     byte_count: usize,
     /// The changes to apply next.
@@ -112,22 +176,23 @@ impl Orphans {
     }
 
     fn add_record(&mut self, record: ChangeRecord, missing_ids: Vec<VersionId>) {
-        let (id, missing_ids) = (record.change.get_id(), BTreeSet::from_iter(missing_ids));
+        let (id, parents) = (record.change.get_id(), list_parent_keys(&record, missing_ids));
         let btree_map::Entry::Vacant(entry) = self.records.entry(id) else { return };
         self.version_ids.extend(list_version_ids(&record));
         self.byte_count += compute_encoded_size(&record);
-        entry.insert((record, missing_ids.len()));
-        for parent in missing_ids {
-            self.children.entry(parent).or_default().insert(id);
+        entry.insert((record, parents.len()));
+        for parent in parents {
+            self.children.entry(parent.id).or_insert((parent, BTreeSet::new())).1.insert(id);
         }
     }
 
-    /// Queues the changes that have waited only for `stored`.
-    fn release_children(&mut self, stored: &ChangeRecord) {
+    /// Queues the changes that have waited only for the versions `ids`.
+    fn release_children(&mut self, ids: impl Iterator<Item = VersionId>) {
         if self.children.is_empty() {
             return;
         }
-        for id in list_version_ids(stored).filter_map(|id| self.children.remove(&id)).flatten() {
+        for id in ids.filter_map(|id| self.children.remove(&id)).flat_map(|(_, children)| children)
+        {
             let btree_map::Entry::Occupied(mut entry) = self.records.entry(id) else { continue };
             entry.get_mut().1 -= 1;
             if entry.get().1 == 0 {
@@ -142,13 +207,13 @@ impl Orphans {
     }
 
     /// Returns the missing parents that are not orphans themselves.
-    fn list_missing_parents(&self, layout: &Layout) -> BTreeMap<Partition, Vec<VersionId>> {
-        let mut groups = BTreeMap::<Partition, Vec<VersionId>>::new();
-        for (parent, children) in &self.children {
+    fn list_missing_parents(&self, layout: &Layout) -> BTreeMap<Partition, Vec<VersionKey>> {
+        let mut groups = BTreeMap::<Partition, Vec<VersionKey>>::new();
+        for (parent, children) in self.children.values() {
             let child = children.first().and_then(|id| self.records.get(id));
-            if let Some((record, _)) = child.filter(|_| !self.version_ids.contains(parent)) {
+            if let Some((record, _)) = child.filter(|_| !self.version_ids.contains(&parent.id)) {
                 let partition = layout.get_partition(record.change.get_depot());
-                groups.entry(partition).or_default().push(*parent);
+                groups.entry(partition).or_default().push(parent.clone());
             }
         }
         groups
@@ -176,72 +241,117 @@ impl Replicator {
         loop {
             // Checked in each round, because fetching the ancestors may take any time.
             self.terms.check_remote_receipts(view, remote_receipts).await?;
-            let record = record.clone();
-            let apply = move |replicator: &Replicator| replicator.apply_change(&record);
+            let shared = record.clone();
+            let apply = move |replicator: &Replicator| replicator.apply_change(&shared);
             match self.executor.run_job(self, is_short, apply).await? {
                 Applied::Stored(stamp) => return Ok(stamp),
                 Applied::MissingParents(ids) => {
-                    Box::pin(self.ensure_versions(view, partition, ids, None)).await?
+                    let keys = list_parent_keys(record, ids);
+                    Box::pin(self.ensure_versions(view, partition, keys, None)).await?
                 }
             }
         }
     }
 
-    /// Applies the changes that hold `ids`, where this replica lacks them, from `source` if it has
-    /// them. Concurrent calls transfer a large change once.
+    /// Applies the changes or branches that hold `keys`, where this replica lacks them, from `source` if
+    /// it has them.
     pub(crate) async fn ensure_versions(
         self: &Arc<Self>,
         view: &Arc<View>,
         partition: Partition,
-        ids: Vec<VersionId>,
+        keys: Vec<VersionKey>,
         source: Option<&Arc<Peer>>,
     ) -> Outcome<()> {
-        let pull = || self.pull_versions(view, partition, ids.clone(), source);
+        while let Some(branch) = self.pull_versions(view, (partition, true), &keys, source).await? {
+            Box::pin(self.learn_log(view, partition, branch.head, &branch.source)).await?;
+        }
+        Ok(())
+    }
+
+    /// Like `ensure_versions`, but it applies no log entry. With `takes_branches` it stops at the first
+    /// branch that it may need. Concurrent calls transfer a large change once.
+    pub(super) async fn pull_versions(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        target @ (partition, _): (Partition, bool),
+        keys: &[VersionKey],
+        source: Option<&Arc<Peer>>,
+    ) -> Outcome<Option<MissingBranch>> {
+        let pull = || self.pull_unlocked(view, target, keys.to_vec(), source);
         let locked_pull = self.logs.get_replica(partition)?.fetch_lock.run_locked_if_slow(pull);
         // Requests wait for the lock, so its holder is never throttled.
         JobContext::from_class(JobClass::Read).run_async(locked_pull).await
     }
 
-    async fn pull_versions(
+    async fn pull_unlocked(
         self: &Arc<Self>,
         view: &Arc<View>,
-        partition: Partition,
-        mut ids: Vec<VersionId>,
+        target @ (_, takes_branches): (Partition, bool),
+        mut keys: Vec<VersionKey>,
         source: Option<&Arc<Peer>>,
-    ) -> Outcome<()> {
+    ) -> Outcome<Option<MissingBranch>> {
         loop {
-            ids = self.executor.filter_in_steps(self, ids, Self::lacks_version).await?;
-            if ids.is_empty() {
-                return Ok(());
+            let log = self.read_log_length(target)?;
+            keys = self.executor.filter_in_steps(self, keys, Self::lacks_version).await?;
+            if keys.is_empty() {
+                return Ok(None);
             }
-            let records = self.fetch_changes(view, partition, ids.clone(), 0, source).await?;
-            self.apply_all_changes(view, Orphans::default(), records, source).await?;
+            let (records, mut orphans) =
+                match self.fetch_changes(view, log, &keys, 0, source).await? {
+                    Ok(records) => (records, Orphans::default()),
+                    Err(branch) => return Ok(Some(branch)),
+                };
+            self.apply_or_defer_changes(&mut orphans, records).await?;
+            let branch = self.apply_orphans(view, (&mut orphans, takes_branches), source).await?;
+            if branch.is_some() {
+                return Ok(branch);
+            }
         }
     }
 
-    fn lacks_version(&self, id: &VersionId) -> Outcome<bool> {
-        Ok(self.catalog.access_store(|catalog| catalog.get_version(*id))?.is_none())
+    /// Returns `partition`, and with `takes_branches` the length of its log.
+    fn read_log_length(
+        &self,
+        (partition, takes_branches): (Partition, bool),
+    ) -> Outcome<(Partition, Option<u64>)> {
+        let head = takes_branches.then(|| self.get_log_head(partition)).transpose()?;
+        Ok((partition, head.map(|head| head.length)))
     }
 
-    /// Applies `records` and `orphans`. One request fetches the missing ancestors of all of them.
-    pub(super) async fn apply_all_changes(
+    fn lacks_version(&self, key: &VersionKey) -> Outcome<bool> {
+        let find = |catalog: &Catalog| catalog.find_version(key.path.as_ref(), key.id);
+        Ok(self.catalog.access_store(find)?.is_none())
+    }
+
+    /// Applies `orphans`, or stops like `pull_versions`. One request fetches the missing ancestors of
+    /// all of them.
+    pub(super) async fn apply_orphans(
         self: &Arc<Self>,
         view: &Arc<View>,
-        mut orphans: Orphans,
-        records: Vec<ChangeRecord>,
+        (orphans, takes_branches): (&mut Orphans, bool),
         source: Option<&Arc<Peer>>,
-    ) -> Outcome<()> {
-        self.apply_or_defer_changes(&mut orphans, records).await?;
+    ) -> Outcome<Option<MissingBranch>> {
         let mut ancestor_count = 0;
-        while let Some((partition, ids)) = orphans.list_missing_parents(&view.layout).pop_first() {
-            let mut records =
-                self.fetch_changes(view, partition, ids, ancestor_count, source).await?;
-            records.reverse();
-            self.apply_or_defer_changes(&mut orphans, records).await?;
-            // A gap of any length takes a logarithmic number of round trips.
-            ancestor_count = (8 * ancestor_count + 8).min(ANCESTOR_COUNT_MAX);
+        while let Some((partition, keys)) = orphans.list_missing_parents(&view.layout).pop_first() {
+            let log = self.read_log_length((partition, takes_branches))?;
+            // A branch or another pull may have brought some of the parents.
+            let mut present_ids = BTreeSet::from_iter(keys.iter().map(|key| key.id));
+            let filter = self.executor.filter_in_steps(self, keys, Self::lacks_version);
+            let keys = self.select_pull_context().run_async(filter).await?;
+            keys.iter().for_each(|key| _ = present_ids.remove(&key.id));
+            let mut records = Vec::new();
+            if present_ids.is_empty() {
+                match self.fetch_changes(view, log, &keys, ancestor_count, source).await? {
+                    Ok(fetched) => records.extend(fetched.into_iter().rev()),
+                    Err(branch) => return Ok(Some(branch)),
+                }
+                // A gap of any length takes a logarithmic number of round trips.
+                ancestor_count = (8 * ancestor_count + 8).min(ANCESTOR_COUNT_MAX);
+            }
+            orphans.release_children(present_ids.into_iter());
+            self.apply_or_defer_changes(orphans, records).await?;
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Applies those of `records` and `orphans` whose ancestors are stored or among them, and leaves
@@ -261,7 +371,7 @@ impl Replicator {
                 for _ in 0..step_length {
                     let Some(record) = pending.queue.pop_front() else { break };
                     match replicator.apply_change(&record)? {
-                        Applied::Stored(_) => pending.release_children(&record),
+                        Applied::Stored(_) => pending.release_children(list_version_ids(&record)),
                         Applied::MissingParents(ids) => pending.add_record(record, ids),
                     }
                 }
@@ -281,22 +391,30 @@ impl Replicator {
         }
     }
 
-    pub(super) async fn fetch_changes(
+    /// Returns changes with some of `keys`, or else a branch beyond `log_length`.
+    async fn fetch_changes(
         self: &Arc<Self>,
         view: &Arc<View>,
-        partition: Partition,
-        mut version_ids: Vec<VersionId>,
+        (partition, log_length): (Partition, Option<u64>),
+        keys: &[VersionKey],
         ancestor_count: usize,
         source: Option<&Arc<Peer>>,
-    ) -> Outcome<Vec<ChangeRecord>> {
+    ) -> Outcome<Result<Vec<ChangeRecord>, MissingBranch>> {
         self.catalog.access_store(|catalog| catalog.check_reserve())?;
-        version_ids.truncate(FETCH_ID_COUNT_MAX);
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
         let sources = source.cloned().into_iter().chain(replicas.filter(|peer| !peer.is_self));
-        let fetch = |peer| {
-            let version_ids = version_ids.clone();
-            let request = FetchChanges { version_ids, ancestor_count };
-            self.rpc.call_peer(view, &peer, request)
+        let fetch = |source: Arc<Peer>| {
+            let version_ids = keys.iter().take(FETCH_ID_COUNT_MAX).map(|key| key.id).collect();
+            let log = log_length.map(|length| (partition, length));
+            let call = self.rpc.call_peer(
+                view,
+                &source,
+                FetchChanges { version_ids, ancestor_count, log },
+            );
+            call.map_ok(move |reply| match reply {
+                Fetched::Changes(records) => Ok(records),
+                Fetched::Branch(head) => Err(MissingBranch { partition, head, source }),
+            })
         };
         self.rpc.try_in_order(sources.collect(), fetch).await
     }

@@ -10,6 +10,7 @@ use deltastore_store::{AppliedEntry, Catalog};
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 
+use super::ancestry::VersionKey;
 use super::copy::Sources;
 use super::log_votes::{GetLogState, LogState};
 use super::reconcile::Roots;
@@ -69,6 +70,8 @@ impl Request for LearnLog {
 fn count_lookups(operation: &LogOperation) -> usize {
     match operation {
         LogOperation::Lock { request, .. } => request.list_paths().len(),
+        // It reads the files and the locks of its destination.
+        LogOperation::Branch { .. } => SHORT_ENTRY_COUNT + 1,
         _ => 1,
     }
 }
@@ -106,9 +109,14 @@ impl Replicator {
         ids: Vec<ChangeId>,
         source: Option<&Arc<Peer>>,
     ) -> Outcome<()> {
+        let keys = self.list_missing_keys(ids).await?;
+        self.ensure_versions(view, partition, keys, source).await
+    }
+
+    /// Returns the first version of each of the changes `ids` that this replica lacks.
+    async fn list_missing_keys(&self, ids: Vec<ChangeId>) -> Outcome<Vec<VersionKey>> {
         let ids = self.list_missing_changes(ids).await?;
-        let version_ids = ids.iter().map(|id| id.get_version_id(0)).collect();
-        self.ensure_versions(view, partition, version_ids, source).await
+        Ok(ids.iter().map(|id| id.get_version_id(0).into()).collect())
     }
 
     /// Makes this replica hold what `suffix` refers to: its base and its changes.
@@ -227,9 +235,13 @@ impl Replicator {
                 Err(Failure::Absent)
             }
         };
-        let (entries, peer) = self.rpc.try_in_order(peers, fetch).await?;
+        let (mut entries, peer) = self.rpc.try_in_order(peers, fetch).await?;
+        // The changes of the entries after a branch may depend on it.
+        let branch_index = entries.iter().position(|entry| entry.get_branch().is_some());
+        entries.truncate(branch_index.map_or(usize::MAX, |index| index + 1));
         let suffix = LogSuffix { base, entries: entries.into_iter().map(Arc::new).collect() };
-        self.ensure_changes(view, partition, suffix.list_change_ids(), Some(&peer)).await?;
+        let keys = self.list_missing_keys(suffix.list_change_ids()).await?;
+        self.pull_versions(view, (partition, false), &keys, Some(&peer)).await?;
         Ok(suffix)
     }
 
@@ -293,12 +305,35 @@ impl Replicator {
     /// applied them before its start.
     pub fn list_recovered_entries(&self, partition: Partition) -> Outcome<Vec<Arc<LogEntry>>> {
         let length = self.logs.get_replica(partition)?.recovered_length.load(Ordering::SeqCst);
-        if self.get_log_head(partition)?.length >= length {
+        if length == 0 || self.get_log_head(partition)?.length >= length {
             return Ok(Vec::new());
         }
         let mut entries = self.get_log_state(partition)?.into_suffix().entries;
         entries.retain(|entry| entry.previous.length < length);
         Ok(entries)
+    }
+
+    /// Like `check_ready`, and also fails while a recovered entry has a branch, whose files this site may
+    /// have reported before.
+    pub fn check_readable(&self, view: &View, partition: Partition) -> Outcome<u64> {
+        let start_id = self.replica.check_ready(view, partition)?;
+        match self
+            .list_recovered_entries(partition)?
+            .iter()
+            .any(|entry| entry.get_branch().is_some())
+        {
+            true => Err(Failure::NotReady),
+            false => Ok(start_id),
+        }
+    }
+
+    /// Returns the destinations of the branches that this replica has accepted and not applied.
+    pub fn list_undecided_destinations(&self, partition: Partition) -> Outcome<Vec<String>> {
+        let entries = self.get_log_state(partition)?.into_suffix().entries;
+        Ok(entries
+            .iter()
+            .filter_map(|entry| Some(entry.get_branch()?.get_folded_destination()))
+            .collect())
     }
 
     /// Returns the heads of those logs of `partitions` that are neither empty nor diverged.

@@ -15,7 +15,7 @@ mod scan;
 mod state;
 mod version_cache;
 
-pub(crate) use ancestry::FetchChanges;
+pub(crate) use ancestry::{FetchChanges, VersionKey};
 pub(crate) use anti_entropy::AntiEntropyWorker;
 pub(crate) use catch_up::CatchUpWorker;
 pub(crate) use commit::{Commit, ENTRY_WORK_BYTES, GENERATION_AGE_MAX, Vote};

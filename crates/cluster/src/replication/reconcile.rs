@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::ancestry::{FetchChanges, Orphans};
+use super::ancestry::{FetchChanges, MissingBranch, Orphans};
 use super::log_votes::LogState;
 use super::state::Replicator;
 use crate::consensus::Acceptor;
@@ -56,6 +56,8 @@ pub(crate) struct Roots {
     summaries: Vec<(Partition, Summary)>,
     /// The heads of the non-empty depot logs, or none if the digests are equal.
     pub(super) log_heads: Vec<(Partition, LogHead)>,
+    /// Those of them up to the last branch, if there is one.
+    pub branch_heads: Vec<(Partition, LogHead)>,
     /// This and `log_states` are only for a caller that is catching up.
     pub acceptor: Option<Acceptor>,
     /// `None` stands for a large state, which `GetLogState` returns.
@@ -98,8 +100,23 @@ impl Request for GetRoots {
             (replicator.summarize_partitions(partitions)?, replicator.list_log_heads(partitions)?);
         let is_equal = xxh3_128(&encode_value(&own)) == self.digest;
         let (summaries, log_heads) = if is_equal { Default::default() } else { own };
+        let mut branch_heads = Vec::new();
+        for &(partition, _) in &log_heads {
+            let head = replicator
+                .catalog
+                .access_store(|catalog| catalog.get_last_branch_head(partition))?;
+            branch_heads.extend((head.length > 0).then_some((partition, head)));
+        }
         replicator.replica.check_start(start_id)?;
-        Ok(Roots { start_id, unready_partitions, summaries, log_heads, acceptor, log_states })
+        Ok(Roots {
+            start_id,
+            unready_partitions,
+            summaries,
+            log_heads,
+            branch_heads,
+            acceptor,
+            log_states,
+        })
     }
 }
 
@@ -309,11 +326,29 @@ impl Replicator {
         while !comparison.pending.is_empty() || !keys.is_empty() {
             (keys, window) = try_join(
                 self.compare_next_ranges(view, (peer, roots), &mut comparison),
-                self.pull_keys(view, peer, keys, window, &mut orphans),
+                self.pull_keys(view, (peer, roots), keys, window, &mut orphans),
             )
             .await?;
         }
-        self.apply_all_changes(view, orphans, Vec::new(), Some(peer)).await
+        self.drain_orphans(view, (peer, roots), &mut orphans).await
+    }
+
+    /// Applies all of `orphans`, after the changes and the branches that they depend on.
+    async fn drain_orphans(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        (peer, roots): (&Arc<Peer>, &Roots),
+        orphans: &mut Orphans,
+    ) -> Outcome<()> {
+        while let Some(branch) = self.apply_orphans(view, (orphans, true), Some(peer)).await? {
+            let MissingBranch { partition, head, source } = branch;
+            let transfer = Box::pin(self.learn_log(view, partition, head, &source)).await;
+            if source.name == peer.name {
+                self.check_log_transfer(partition, (peer, roots), transfer.clone())?;
+            }
+            transfer?;
+        }
+        Ok(())
     }
 
     /// Replaces the top of `pending` with its subranges that differ, and returns the missing keys.
@@ -375,7 +410,7 @@ impl Replicator {
     async fn pull_keys(
         self: &Arc<Self>,
         view: &Arc<View>,
-        peer: &Arc<Peer>,
+        (peer, roots): (&Arc<Peer>, &Roots),
         keys: Vec<ChangeKey>,
         mut window: usize,
         orphans: &mut Orphans,
@@ -388,7 +423,7 @@ impl Replicator {
         }
         let start_request = |keys: Vec<ChangeKey>| {
             let version_ids = keys.iter().map(|key| key.id.get_version_id(0)).collect();
-            let request = FetchChanges { version_ids, ancestor_count: 0 };
+            let request = FetchChanges::new(version_ids);
             // Dropping the pull drops `guard`, which ends the transfer.
             let (call, (guard, cancellation)) =
                 (self.rpc.call_peer(view, peer, request), oneshot::channel::<()>());
@@ -407,7 +442,7 @@ impl Replicator {
             let new_count = window.saturating_sub(requests.len());
             requests.extend(batches.by_ref().take(new_count).map(start_request));
             let Some((mut batch, reply, _guard)) = requests.pop_front() else { return Ok(window) };
-            let records = reply.await?;
+            let records = reply.await?.into_changes()?;
             let received: BTreeSet<_> =
                 records.iter().map(|record| record.change.get_id()).collect();
             batch.retain(|key| !received.contains(&key.id));
@@ -419,8 +454,7 @@ impl Replicator {
                 if is_throttled { window.clamp(1, INITIAL_FETCH_WINDOW) } else { window.max(1) };
             self.apply_or_defer_changes(orphans, records).await?;
             if orphans.is_full() {
-                self.apply_all_changes(view, std::mem::take(orphans), Vec::new(), Some(peer))
-                    .await?;
+                self.drain_orphans(view, (peer, roots), orphans).await?;
             }
         }
     }

@@ -221,17 +221,17 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
             query.prefix
         ))
     })?;
-    let first_index = call.open_cursor(query.cursor.as_deref())?.unwrap_or(0);
+    let cursor = call.open_cursor(query.cursor.as_deref())?.unwrap_or_default();
     let limit = reserve_items(call, query.limit, u64::MAX)?;
     let range = PathRange::for_prefix(scope.prefix.as_str());
     let page = node
-        .list_change_versions(&scope.depot, number, range, scope.readable_paths, first_index, limit)
+        .list_change_versions(&scope.depot, number, range, scope.readable_paths, cursor, limit)
         .await?;
     let viewer = Viewer::new(call);
     reply_json(&ChangeFilesReply {
         versions: page.versions.into_iter().map(|head| describe_head(&viewer, head)).collect(),
         change: ChangeDocument { is_incomplete: page.change.is_incomplete, ..change },
         is_partial: page.is_partial,
-        next_cursor: page.next_index.map(|index| call.seal_cursor(&index)),
+        next_cursor: page.next_cursor.map(|cursor| call.seal_cursor(&cursor)),
     })
 }

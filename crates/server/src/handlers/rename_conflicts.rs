@@ -130,7 +130,8 @@ impl ConflictFinder<'_> {
                 continue;
             }
             conflicts.extend(self.find_new_paths(&log).await?.map(|paths| (old_path, paths)));
-            let sources = log.into_iter().filter_map(|version| version.entry.copied_from);
+            let saved = log.into_iter().filter(|version| !version.is_inherited());
+            let sources = saved.filter_map(|version| version.entry.copied_from);
             pending_paths.extend(sources.map(|source| source.path).filter(|source| {
                 follows_sources
                     && source.get_depot() == path.get_depot()
@@ -156,7 +157,12 @@ pub async fn find_rename_conflicts(
         let lists_depot = prefix.as_str().len() <= depot.as_str().len();
         let mut live_heads = file.heads.iter().filter(|head| !head.deleted);
         let follows_sources = !(lists_depot && principal.can_read_all(&depot))
-            && live_heads.any(|head| head.copied_from.is_some() || !head.parents.is_empty());
+            && live_heads.any(|head| {
+                head.copied_from
+                    .as_ref()
+                    .is_some_and(|source| head.change.compute_inherited_id(source.id) != head.id)
+                    || !head.parents.is_empty()
+            });
         if follows_sources || file.heads.iter().filter(|head| head.deleted).count() > 1 {
             searches.push(async move {
                 let mut conflicts = finder.find_conflicts(&file.path, follows_sources).await?;

@@ -14,8 +14,8 @@ use super::tables::Tables;
 use super::unnumbered::QueueCursor;
 use super::writer::Writer;
 use super::{Catalog, keys};
+use crate::Result;
 use crate::index::{IndexBatch, IndexBytes};
-use crate::{Result, StoreError};
 
 /// The most entries that `list_log_entries` returns.
 const PAGE_LENGTH_MAX: usize = 8192;
@@ -128,6 +128,7 @@ impl Writer<'_> {
         }
         let (batch, values, depots, numbered_addresses) = Default::default();
         let mut transaction = Transaction { tables, batch, values, depots, numbered_addresses };
+        let mut new_branch = None;
         for operation in &entry.operations {
             match operation {
                 LogOperation::Number { id, time_us } => {
@@ -150,11 +151,13 @@ impl Writer<'_> {
                         state.unlisted_time_us = state.unlisted_time_us.max(Some(*time_us));
                     }
                 }
-                LogOperation::Branch { branch, .. } => {
-                    return Err(StoreError::InvalidInput(format!(
-                        "the depot log creates branch={:?}, which this release cannot read",
-                        branch.destination
-                    )));
+                LogOperation::Branch { branch, site, time_us } => {
+                    let depot_partition =
+                        self.catalog.get_partition(branch.destination.get_depot());
+                    if entry.get_branch().is_some() && depot_partition == partition {
+                        let log = (partition, entry.compute_head());
+                        new_branch = transaction.prepare_branch(log, (branch, site, *time_us))?;
+                    }
                 }
                 LogOperation::Lock { request, time_us } => {
                     transaction.apply_lock_request(request, *time_us)?;
@@ -165,6 +168,9 @@ impl Writer<'_> {
         state.cursor = tables.advance_cursor(partition, state.cursor)?;
         transaction.put_value(keys::create_partition_key(partition), &state);
         let (address, end) = append()?;
+        if let Some(branch) = new_branch {
+            transaction.create_branch(branch, address..end);
+        }
         let entry_key = keys::create_log_entry_key(partition, entry.previous.length);
         transaction.put_value(entry_key, &address);
         transaction.commit_writes(end);

@@ -10,6 +10,7 @@ use deltastore_model::{FilePath, Version, VersionId};
 use super::Catalog;
 use super::file_state::{Addresses, FileState, Heads, OlderHeads};
 use super::tables::Tables;
+use super::trees::TreeReader;
 use crate::Result;
 use crate::cache::CachedValue;
 
@@ -109,20 +110,31 @@ impl Tables {
         Ok(state.latest.is_deletion && self.list_heads(state)?.iter().all(|head| head.is_deletion))
     }
 
-    /// Returns the versions of `state`'s heads in order of their ids.
+    /// Returns the versions of the heads of `state` and `inherited_heads`, in order of their ids.
     pub(super) fn read_heads(
         &self,
-        state: &FileState,
+        state: Option<&FileState>,
+        inherited_heads: Vec<Version>,
         likely_path: Option<&FilePath>,
     ) -> Result<Vec<Version>> {
-        let heads = self.list_heads(state)?;
+        let heads = state.map(|state| self.list_heads(state)).transpose()?.unwrap_or_default();
         let _reservation = HeadReservation::acquire(&self.reserved_head_count, heads.len())?;
-        let mut versions = Vec::with_capacity(heads.len());
+        let mut versions = inherited_heads;
+        versions.reserve_exact(heads.len());
         for head in heads {
             versions.push(self.read_version(head.address, likely_path)?);
         }
         versions.sort_unstable_by_key(|version| version.id);
         Ok(versions)
+    }
+
+    /// Returns the current state of the versions at `path`, and its inherited heads.
+    fn find_current_heads(&self, path: &FilePath) -> Result<(Option<FileState>, Vec<Version>)> {
+        let file = self.get_file(path.get_folded())?;
+        let mut reader = TreeReader::new(self);
+        let inherited_heads =
+            reader.list_childless_versions(&file, file.state.as_ref(), u64::MAX)?;
+        Ok((file.state, inherited_heads))
     }
 }
 
@@ -130,16 +142,17 @@ impl Catalog {
     /// Returns the heads in order of their ids; none for an unknown file.
     pub fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>> {
         let _session = self.enter_session()?;
-        let state = self.tables.get_file_state(path)?;
-        state.map_or(Ok(Vec::new()), |state| self.tables.read_heads(&state, Some(path)))
+        let (state, inherited_heads) = self.tables.find_current_heads(path)?;
+        self.tables.read_heads(state.as_ref(), inherited_heads, Some(path))
     }
 
     /// Returns the ids of `get_heads`.
     pub fn get_head_ids(&self, path: &FilePath) -> Result<Vec<VersionId>> {
         let (start, tables) = (self.enter_session()?, &self.tables);
-        let Some(state) = tables.get_file_state(path)? else { return Ok(Vec::new()) };
-        let heads = tables.list_heads(&state)?;
+        let (state, inherited_heads) = tables.find_current_heads(path)?;
+        let heads = state.map(|state| tables.list_heads(&state)).transpose()?.unwrap_or_default();
         let mut ids = Vec::with_capacity(heads.len());
+        ids.extend(inherited_heads.iter().map(|head| head.id));
         for head in &heads {
             let read_id = || tables.visit_version(head.address, |version| Ok(version.compute_id()));
             ids.push(match heads.len() > FEW_HEAD_COUNT_MAX {

@@ -24,7 +24,13 @@ pub(super) const BACKLOG_END_KEY: &[u8] = b"U";
 pub(super) const FORMAT_3_KEY: &[u8] = b"X";
 pub(super) const RESTAMP_TABLE: &[u8] = b"R";
 pub(super) const SESSION_START_TABLE: &[u8] = b"s";
-const FILE_TABLE: &[u8] = b"F";
+pub(super) const BRANCH_TABLE: &[u8] = b"b";
+/// Folded path -> the current `FileState`.
+pub(super) const FILE_TABLE: &[u8] = b"F";
+/// Folded path -> nothing, if a file or a destination is below it.
+pub(super) const DIRECTORY_TABLE: &[u8] = b"Y";
+/// Folded path -> nothing, if it may be a defect of some tree.
+pub(super) const SUSPECT_TABLE: &[u8] = b"c";
 
 pub(super) fn needs_filter(key: &[u8]) -> bool {
     key.first().is_some_and(u8::is_ascii_uppercase)
@@ -66,13 +72,31 @@ pub(super) fn create_full_id_key(id: VersionId) -> IndexBytes {
     concatenate(&[b"W", &id.0])
 }
 
-/// -> the current `FileState`.
-pub(super) fn create_file_key(folded_path: &str) -> IndexBytes {
-    concatenate(&[FILE_TABLE, folded_path.as_bytes()])
+pub(super) fn create_path_key(table: &[u8], folded_path: &[u8]) -> IndexBytes {
+    concatenate(&[table, folded_path])
 }
 
-pub(super) fn parse_file_key(key: &[u8]) -> Option<&str> {
-    str::from_utf8(key.strip_prefix(FILE_TABLE)?).ok()
+pub(super) fn create_file_key(folded_path: &str) -> IndexBytes {
+    create_path_key(FILE_TABLE, folded_path.as_bytes())
+}
+
+/// -> the `StoredBranch` whose entry is at `address`.
+pub(super) fn create_branch_key(address: u64) -> IndexBytes {
+    concatenate(&[BRANCH_TABLE, &encode_address(address)])
+}
+
+/// -> the address of the first child of the inherited version `id`.
+pub(super) fn create_first_child_key(id: VersionId) -> IndexBytes {
+    concatenate(&[b"J", &id.0])
+}
+
+pub(super) fn create_child_prefix(id: VersionId) -> IndexBytes {
+    concatenate(&[b"j", &id.0])
+}
+
+/// -> nothing, for each later child.
+pub(super) fn create_later_child_key(id: VersionId, address: u64) -> IndexBytes {
+    concatenate(&[&create_child_prefix(id), &encode_address(address)])
 }
 
 pub(super) fn create_history_prefix(first_address: u64) -> IndexBytes {

@@ -3,25 +3,23 @@
 use std::ops::{ControlFlow, Range};
 
 use deltastore_model::{
-    Content, Entry, FileHeads, FilePath, PageBudget, Partition, PathPrefix, PathSet, StorageKey,
-    Version, VersionId,
+    Content, Entry, FileHeads, FilePath, PageBudget, Partition, PathPrefix, PathRange, PathSet,
+    StorageKey, Version, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
-use super::file_state::FileState;
-use super::{Catalog, keys};
+use super::Catalog;
+use super::branches::StoredBranch;
+use super::files::File;
+use super::trees::TreeReader;
 use crate::Result;
-use crate::index::{IndexBytes, compute_prefix_end};
 
-/// The bounds on the files that a listing takes from the index at once.
-const SCAN_FILE_COUNT_MIN: usize = 16;
-const SCAN_FILE_COUNT_MAX: usize = 1024;
+/// Added to the index of an inherited version, this is its cursor in a log. No address is as large.
+const INHERITED_CURSOR_BASE: u64 = 1 << 62;
 /// A feed page ends after this many versions, or after its limit if that is larger.
 const FEED_SCAN_COUNT_MAX: usize = 16_384;
 /// A page without deleted files ends once it has skipped this many files.
 const SKIPPED_FILE_COUNT_MAX: usize = 65_536;
-/// Sorts after the system depot and before every user's path.
-const USER_PATHS_START: &str = " ";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ListQuery {
@@ -58,16 +56,104 @@ fn break_if(is_done: bool) -> ControlFlow<()> {
     if is_done { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }
 
-/// Returns the smallest file key after that of `folded_path`.
-fn create_next_file_key(folded_path: &str) -> IndexBytes {
-    let mut key = keys::create_file_key(folded_path);
-    key.push(0);
-    key
+/// Returns the smallest bound after `folded_path`.
+fn compute_next_path(folded_path: &str) -> Vec<u8> {
+    [folded_path.as_bytes(), &[0]].concat()
+}
+
+/// How far a feed has been read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedOffset {
+    pub sequence: u64,
+    /// If a branch is at `sequence`, the folded path from which its files remain to be read.
+    pub folded_path: String,
+}
+
+impl From<u64> for FeedOffset {
+    fn from(sequence: u64) -> Self {
+        Self { sequence, folded_path: String::new() }
+    }
+}
+
+impl TreeReader<'_> {
+    /// Returns the heads of `file` at the sequence `as_of`, if it has any.
+    fn select_heads(
+        &mut self,
+        file: &File,
+        as_of: u64,
+        includes_deleted: bool,
+    ) -> Result<Option<FileHeads>> {
+        let tables = self.tables;
+        let state = file.state.clone().map(|current| tables.rewind_file_state(current, as_of));
+        let state = state.transpose()?.flatten();
+        let inherited_heads = self.list_childless_versions(file, state.as_ref(), as_of)?;
+        if !includes_deleted
+            && inherited_heads.iter().all(|head| head.entry.content.is_none())
+            && state.as_ref().map_or(Ok(true), |state| tables.is_file_deleted(state))?
+        {
+            return Ok(None);
+        }
+        let heads = tables.read_heads(state.as_ref(), inherited_heads, None)?;
+        Ok((!heads.is_empty()).then_some(FileHeads(heads)))
+    }
+
+    /// Returns whether `file` inherits from a branch whose address is in `addresses`.
+    fn is_listed_by_branch(&mut self, file: &File, addresses: Range<u64>) -> Result<bool> {
+        Ok(file.get_branch().is_some_and(|branch| addresses.contains(&branch.addresses.start))
+            && !self.list_inherited_heads(file)?.is_empty())
+    }
+
+    /// Returns a page of the files in `ranges` whose last change before `as_of` is `branch`.
+    fn list_branched_files(
+        &mut self,
+        (branch, ranges): (&StoredBranch, Vec<PathRange>),
+        (first_path, as_of): (&str, u64),
+        limit: usize,
+    ) -> Result<(Vec<FileHeads>, FeedOffset)> {
+        let (tables, mut files, mut budget) = (self.tables, Vec::new(), PageBudget::new(limit));
+        let (sequence, mut scanned_count) = (branch.addresses.start, 0);
+        for mut range in ranges {
+            range.start = range.start.max(first_path.into());
+            let flow = tables.scan_files(&range, branch.record.number, |file| {
+                if is_feed_page_full(&files, &budget, scanned_count, limit) {
+                    return Ok(ControlFlow::Break(file.folded_path));
+                }
+                scanned_count += 1;
+                let state = file.state.clone().map(|state| tables.rewind_file_state(state, as_of));
+                let state = state.transpose()?.flatten();
+                if state.as_ref().is_none_or(|state| state.get_latest_address() < sequence) {
+                    let inherited_heads = self.list_childless_versions(&file, None, as_of)?;
+                    if !inherited_heads.is_empty() {
+                        let heads = tables.read_heads(state.as_ref(), inherited_heads, None)?;
+                        budget.add_versions(&heads);
+                        files.push(FileHeads(heads));
+                    }
+                }
+                Ok(ControlFlow::Continue(()))
+            })?;
+            if let ControlFlow::Break(folded_path) = flow {
+                return Ok((files, FeedOffset { sequence, folded_path }));
+            }
+        }
+        Ok((files, branch.addresses.end.into()))
+    }
+}
+
+fn is_feed_page_full(
+    files: &[FileHeads],
+    budget: &PageBudget,
+    scanned_count: usize,
+    limit: usize,
+) -> bool {
+    scanned_count > 0
+        && (files.len() >= limit.max(1)
+            || budget.is_exhausted()
+            || scanned_count >= limit.max(FEED_SCAN_COUNT_MAX))
 }
 
 impl Catalog {
-    /// Returns a file's versions as of a sequence, newest applied first, and the next cursor. Any
-    /// `cursor` is safe: it only bounds the addresses.
+    /// Returns a file's versions as of a sequence, newest applied first and inherited ones last, and
+    /// the next cursor. Any `cursor` is safe: it only skips versions.
     pub fn get_log(
         &self,
         path: &FilePath,
@@ -75,22 +161,32 @@ impl Catalog {
         cursor: Option<u64>,
         limit: usize,
     ) -> Result<(Vec<Version>, Option<u64>)> {
-        let _session = self.enter_session()?;
-        let Some(current) = self.tables.get_file_state(path)? else {
-            return Ok((Vec::new(), None));
-        };
-        let end = cursor.map_or(as_of, |cursor| cursor.min(as_of));
-        let states = self.tables.list_file_states(current, end, limit.saturating_add(1))?;
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let (file, cursor) = (tables.get_file(path.get_folded())?, cursor.unwrap_or(u64::MAX));
         let (mut versions, mut budget) = (Vec::new(), PageBudget::new(limit));
-        for state in states.iter().take(limit) {
-            versions.push(self.tables.read_version(state.get_latest_address(), Some(path))?);
-            budget.add_versions(&versions[versions.len() - 1..]);
-            if budget.is_exhausted() {
-                break;
+        let inherited_index =
+            cursor.checked_sub(INHERITED_CURSOR_BASE).filter(|_| cursor < 1 << 63);
+        if let Some(current) = file.state.clone().filter(|_| inherited_index.is_none()) {
+            let states =
+                tables.list_file_states(current, cursor.min(as_of), limit.saturating_add(1))?;
+            for address in states.iter().map(|state| state.get_latest_address()) {
+                if versions.len() == limit || !versions.is_empty() && budget.is_exhausted() {
+                    return Ok((versions, Some(address + 1)));
+                }
+                versions.push(tables.read_version(address, Some(path))?);
+                budget.add_versions(&versions[versions.len() - 1..]);
             }
         }
-        let next_cursor = states.get(versions.len()).map(|state| state.get_latest_address() + 1);
-        Ok((versions, next_cursor))
+        let inherited = TreeReader::new(tables).list_childless_versions(&file, None, as_of)?;
+        let inherited = (INHERITED_CURSOR_BASE..).zip(inherited.into_iter().rev());
+        for (next_cursor, version) in inherited.skip(inherited_index.unwrap_or(0) as usize) {
+            if versions.len() == limit || !versions.is_empty() && budget.is_exhausted() {
+                return Ok((versions, Some(next_cursor)));
+            }
+            versions.push(version);
+            budget.add_versions(&versions[versions.len() - 1..]);
+        }
+        Ok((versions, None))
     }
 
     /// Returns files in byte order of their folded paths, each with its heads as of the sequence
@@ -122,121 +218,100 @@ impl Catalog {
         get_as_of: &dyn Fn(Partition) -> Option<u64>,
         skipped_count_max: usize,
     ) -> Result<(Vec<FileHeads>, Option<String>)> {
-        let _session = self.enter_session()?;
-        let prefix = query.prefix.as_str();
-        let end = compute_prefix_end(&keys::create_file_key(prefix));
-        let mut start =
-            keys::create_file_key(if prefix.is_empty() { USER_PATHS_START } else { prefix });
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let mut bounds = PathSet::for_prefix(query.prefix.as_str()).get_ranges()[0].clone();
         if let Some(after) = &query.after {
-            start = start.max(
-                query
-                    .find_directory_end(after)
-                    .filter(|_| !query.is_after_skipped)
-                    .map_or_else(|| create_next_file_key(after), |end| keys::create_file_key(&end)),
-            );
+            let directory_end = query.find_directory_end(after).filter(|_| !query.is_after_skipped);
+            let start = directory_end.map_or_else(|| compute_next_path(after), String::into_bytes);
+            bounds.start = bounds.start.max(start);
         }
-        let (mut files, mut scan_count) = (Vec::new(), SCAN_FILE_COUNT_MIN);
-        if query.prefix.get_depot().is_some() {
-            scan_count = query.limit.clamp(1, SCAN_FILE_COUNT_MAX);
-        }
-        let (mut budget, mut skipped_count) = (PageBudget::new(query.limit), 0);
-        'scan: while files.len() < query.limit && end.as_ref().is_none_or(|end| start < *end) {
-            let entries = self.tables.index.scan(&start, end.as_deref(), scan_count)?;
-            let mut is_skipping = false;
-            for (key, value) in &entries {
-                let path = self.tables.require(keys::parse_file_key(key))?;
-                if let Some(paths) = query.paths.as_ref().filter(|paths| !paths.contains(path)) {
-                    let [range, ..] = paths.get_ranges_from(path.as_bytes()) else { break 'scan };
-                    (start, scan_count) = (keys::create_file_key(""), SCAN_FILE_COUNT_MIN);
-                    start.extend_from_slice(&range.start);
-                    continue 'scan;
-                }
-                let depot = path.split_once('/').map(|(depot, _)| depot);
-                let as_of = get_as_of(self.get_partition(depot.unwrap_or("")));
-                is_skipping = as_of.is_none() && depot.is_some();
-                if std::ptr::eq(key, &entries[entries.len() - 1].0) {
+        let is_visible =
+            |branch: &StoredBranch| get_as_of(branch.partition) > Some(branch.addresses.start);
+        let (mut reader, mut files) = (TreeReader::new(tables), Vec::new());
+        let (mut budget, mut skipped_count, mut skipped_end) =
+            (PageBudget::new(query.limit), 0, None);
+        while files.len() < query.limit {
+            let range = match &query.paths {
+                None => Some(bounds.clone()),
+                Some(paths) => paths.get_ranges_from(&bounds.start).first().cloned(),
+            };
+            let Some(range) = range.and_then(|range| range.intersect(&bounds)) else { break };
+            // It breaks with the path at which the scan continues, or with none if the page is complete.
+            let flow = tables.scan_visible_files(&range, &is_visible, |file| {
+                let depot = file.folded_path.split_once('/').map(|(depot, _)| depot);
+                let Some(as_of) = get_as_of(self.get_partition(depot.unwrap_or(""))) else {
                     // '0' follows '/', so it bounds the paths of a depot.
-                    start = match depot.filter(|_| is_skipping) {
-                        Some(depot) => keys::create_file_key(&format!("{depot}0")),
-                        None => create_next_file_key(path),
-                    };
+                    let end = depot.map(|depot| format!("{depot}0"));
+                    return Ok(
+                        end.map_or(ControlFlow::Continue(()), |end| ControlFlow::Break(Some(end)))
+                    );
+                };
+                let Some(heads) = reader.select_heads(&file, as_of, query.includes_deleted)? else {
+                    skipped_count += 1;
+                    skipped_end = (skipped_count == skipped_count_max).then_some(file.folded_path);
+                    return Ok(break_if(skipped_end.is_some()).map_break(|()| None));
+                };
+                budget.add_versions(&heads.0);
+                files.push(heads);
+                if files.len() >= query.limit || budget.is_exhausted() {
+                    return Ok(ControlFlow::Break(None));
                 }
-                let earlier_count = files.len();
-                if let Some(as_of) = as_of.filter(|_| files.len() < query.limit) {
-                    let state = self.tables.require(FileState::parse(value))?;
-                    let heads = self.select_heads(state, as_of, query)?;
-                    skipped_count += usize::from(heads.is_none());
-                    if skipped_count == skipped_count_max {
-                        return Ok((files, Some(path.into())));
-                    }
-                    files.extend(heads.inspect(|heads| budget.add_versions(&heads.0)));
-                }
-                if budget.is_exhausted() {
-                    return Ok((files, None));
-                }
-                if files.len() > earlier_count
-                    && let Some(end) = query.find_directory_end(path)
-                {
-                    (start, scan_count) = (keys::create_file_key(&end), SCAN_FILE_COUNT_MIN);
-                    continue 'scan;
-                }
-            }
-            if entries.len() < scan_count {
-                break;
-            }
-            scan_count = if is_skipping {
-                SCAN_FILE_COUNT_MIN
-            } else {
-                (scan_count * 2).min(SCAN_FILE_COUNT_MAX)
+                let end = query.find_directory_end(&file.folded_path);
+                Ok(end.map_or(ControlFlow::Continue(()), |end| ControlFlow::Break(Some(end))))
+            })?;
+            bounds.start = match flow {
+                ControlFlow::Continue(()) => range.end,
+                ControlFlow::Break(Some(start)) => start.into_bytes(),
+                ControlFlow::Break(None) => break,
             };
         }
-        Ok((files, None))
+        Ok((files, skipped_end))
     }
 
-    fn select_heads(
-        &self,
-        current: FileState,
-        as_of: u64,
-        query: &ListQuery,
-    ) -> Result<Option<FileHeads>> {
-        let Some(state) = self.tables.rewind_file_state(current, as_of)? else { return Ok(None) };
-        if !query.includes_deleted && self.tables.is_file_deleted(&state)? {
-            return Ok(None);
-        }
-        let heads = FileHeads(self.tables.read_heads(&state, None)?);
-        Ok((!heads.0.is_empty() && (query.includes_deleted || !heads.is_deleted()))
-            .then_some(heads))
-    }
-
-    /// Returns the files of `paths` that changed in `(after, as_of]`, with their heads as of
-    /// `as_of`, and the next `after`, which equals `as_of` at the end. A file appears once, on the
-    /// page of its last change, and a page may be empty before the end.
+    /// Returns the files of `paths` that changed from `after` up to the sequence `as_of`, with their
+    /// heads as of `as_of`, and the next `after`, which equals `as_of` at the end. A file appears once,
+    /// on the page of its last change or of its branch, and a page may be empty before the end.
     pub fn list_changed_files(
         &self,
         paths: &PathSet,
-        after: u64,
+        after: &FeedOffset,
         as_of: u64,
         limit: usize,
-    ) -> Result<(Vec<FileHeads>, u64)> {
-        let _session = self.enter_session()?;
-        let (tables, mut files, mut scanned_count) = (&self.tables, Vec::new(), 0);
-        let (end, mut budget) = (as_of.min(tables.index.get_log_end()), PageBudget::new(limit));
-        let next = tables.scan_entries(after..end, |address, entry| {
-            let path = tables.require(entry.parse_path())?;
-            if paths.contains(path.get_folded()) {
-                let current = tables.require(tables.get_file_state(&path)?)?;
-                let state = tables.require(tables.rewind_file_state(current, end)?)?;
-                if state.get_latest_address() == address {
-                    let heads = tables.read_heads(&state, Some(&path))?;
-                    budget.add_versions(&heads);
-                    files.push(FileHeads(heads));
+    ) -> Result<(Vec<FileHeads>, FeedOffset)> {
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let (end, mut reader) = (as_of.min(tables.index.get_log_end()), TreeReader::new(tables));
+        let select_ranges = |branch: &StoredBranch| branch.select_ranges(paths.get_ranges());
+        let branch = tables
+            .find_first_branch(after.sequence..end, |branch| !select_ranges(branch).is_empty());
+        let (mut files, mut scanned_count, mut budget) = (Vec::new(), 0, PageBudget::new(limit));
+        let scan_end = branch.as_ref().map_or(end, |branch| branch.addresses.start);
+        let mut next =
+            FeedOffset::from(tables.scan_entries(after.sequence..scan_end, |address, entry| {
+                let path = tables.require(entry.parse_path())?;
+                if paths.contains(path.get_folded()) {
+                    let file = tables.get_file(path.get_folded())?;
+                    let current = tables.require(file.state.clone())?;
+                    let state = tables.require(tables.rewind_file_state(current, end)?)?;
+                    if state.get_latest_address() == address
+                        && !reader.is_listed_by_branch(&file, address..end)?
+                    {
+                        let inherited_heads =
+                            reader.list_childless_versions(&file, Some(&state), end)?;
+                        let heads =
+                            tables.read_heads(Some(&state), inherited_heads, Some(&path))?;
+                        budget.add_versions(&heads);
+                        files.push(FileHeads(heads));
+                    }
                 }
-            }
-            scanned_count += 1;
-            let is_full = files.len() >= limit.max(1) || budget.is_exhausted();
-            Ok(break_if(is_full || scanned_count >= limit.max(FEED_SCAN_COUNT_MAX)))
-        })?;
-        Ok((files, if next == end { as_of } else { next }))
+                scanned_count += 1;
+                Ok(break_if(is_feed_page_full(&files, &budget, scanned_count, limit)))
+            })?);
+        if let Some(branch) = branch.filter(|_| files.is_empty() && next.sequence == scan_end) {
+            let first_path = if after.sequence == scan_end { &after.folded_path } else { "" };
+            let selection = (&*branch, select_ranges(&branch));
+            (files, next) = reader.list_branched_files(selection, (first_path, end), limit)?;
+        }
+        Ok((files, if next.sequence == end { as_of.into() } else { next }))
     }
 
     /// Returns the versions among the first `limit` in `sequences` whose entries `is_selected`

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
-use deltastore_model::{ChangeId, ChangeRecord, Partition, VersionId};
+use deltastore_model::{ChangeId, ChangeRecord, FilePath, Partition, VersionId};
 
 use super::Catalog;
 use crate::Result;
@@ -73,15 +73,24 @@ struct Planner<'a> {
     plan: NumberingPlan,
 }
 
-/// Returns a version of each change that `record` follows, and whether that is a predecessor.
-fn list_dependencies(record: &ChangeRecord) -> impl Iterator<Item = (VersionId, bool)> {
+/// What a dependency is to the change that follows it.
+#[derive(Clone, Copy)]
+enum Relation<'a> {
+    Parent,
+    CopySource(&'a FilePath),
+    Predecessor(ChangeId),
+}
+
+/// Returns a version of each change that `record` follows.
+fn list_dependencies(record: &ChangeRecord) -> impl Iterator<Item = (VersionId, Relation<'_>)> {
     let ancestors = record.change.get_entries().iter().flat_map(|entry| {
         let sources = entry.copied_from.iter();
         let sources = sources.filter(|source| source.path.get_depot() == entry.path.get_depot());
-        entry.parents.iter().copied().chain(sources.map(|source| source.id))
+        let sources = sources.map(|source| (source.id, Relation::CopySource(&source.path)));
+        entry.parents.iter().map(|&id| (id, Relation::Parent)).chain(sources)
     });
     let predecessors = record.change.get_directives().predecessors.iter();
-    ancestors.map(|id| (id, false)).chain(predecessors.map(|id| (id.get_version_id(0), true)))
+    ancestors.chain(predecessors.map(|&id| (id.get_version_id(0), Relation::Predecessor(id))))
 }
 
 impl Planner<'_> {
@@ -117,7 +126,7 @@ impl Planner<'_> {
         &mut self,
         frame: &mut Frame,
         depot: &str,
-        (id, is_predecessor): (VersionId, bool),
+        (id, relation): (VersionId, Relation),
     ) -> Result<()> {
         let tables = &self.catalog.tables;
         let lookup = tables.find_version(id, |version| {
@@ -125,11 +134,21 @@ impl Planner<'_> {
                 && tables.require(version.entry.parse_path())?.get_depot() == depot;
             Ok(is_due.then_some(version.change_address))
         })?;
+        // A branch has its number from the start. A parent that is not stored is inherited.
+        let is_branch = || match relation {
+            Relation::Parent => Ok(true),
+            Relation::CopySource(path) => {
+                tables.find_inherited_version(path, id).map(|found| found.is_some())
+            }
+            Relation::Predecessor(id) => Ok(tables.find_branch(id).is_some()),
+        };
         match lookup.into_option() {
             Some(Some(address)) => {
                 frame.dependencies.insert(address);
-                frame.ancestors.extend((!is_predecessor).then_some(address));
+                let is_ancestor = !matches!(relation, Relation::Predecessor(_));
+                frame.ancestors.extend(is_ancestor.then_some(address));
             }
+            None if is_branch()? => {}
             None if !self.query.absent_dependencies.contains(&(frame.id, id)) => {
                 self.plan.missing_dependencies.insert((frame.id, id));
                 frame.is_blocked = true;

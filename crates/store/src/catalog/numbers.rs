@@ -19,6 +19,7 @@ use crate::{Result, StoreError};
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct NumberRow {
     pub number: ChangeNumber,
+    /// That of the log entry, if the number is a branch's; see `Tables::find_row_branch`.
     pub change_address: u64,
     /// Every version of the changes up to `number` starts before this sequence.
     pub as_of: u64,
@@ -118,6 +119,31 @@ impl Transaction<'_> {
         Ok(self.depots.get_mut(depot).expect("the depot is loaded"))
     }
 
+    /// Gives the next number of `depot`, which is loaded, to the change or branch `id`, whose records
+    /// start at `addresses`.
+    pub(super) fn append_number(
+        &mut self,
+        depot: &str,
+        id: ChangeId,
+        addresses: Range<u64>,
+        time_us: i64,
+    ) -> NumberRow {
+        let state = self.depots.get_mut(depot).expect("the depot is loaded");
+        let (number, DepotState { last, open_time_us, .. }) = (state.get_next_number(), state);
+        let time_us = time_us.max(open_time_us.unwrap_or(i64::MIN));
+        let row = NumberRow {
+            number,
+            change_address: addresses.start,
+            as_of: last.as_of.max(addresses.end),
+            time_us,
+            digest: last.digest.include_change(id, time_us),
+        };
+        (*last, *open_time_us) = (row, Some(time_us));
+        self.batch.put(&keys::create_number_key(depot, number), &row.encode_fields());
+        self.batch.put(&keys::create_change_id_key(depot, id, number), &[]);
+        row
+    }
+
     /// Gives `change` the next number of its depot. Returns false if it already has a number.
     pub(super) fn number_change(
         &mut self,
@@ -132,20 +158,10 @@ impl Transaction<'_> {
             return Ok(false);
         }
         let depot = change.first_path.get_depot();
-        let state = self.load_depot(depot)?;
-        let (number, DepotState { last, open_time_us, .. }) = (state.get_next_number(), state);
-        let time_us = time_us.max(open_time_us.unwrap_or(i64::MIN));
-        let row = NumberRow {
-            number,
-            change_address: change.address,
-            as_of: last.as_of.max(change.last_version_address + 1),
-            time_us,
-            digest: last.digest.include_change(change.id, time_us),
-        };
-        (*last, *open_time_us) = (row, Some(time_us));
+        self.load_depot(depot)?;
+        let addresses = change.address..change.last_version_address + 1;
+        let row = self.append_number(depot, change.id, addresses, time_us);
         self.batch.put_unordered(&change_key, &encode_value(&row.number));
-        self.batch.put(&keys::create_number_key(depot, row.number), &row.encode_fields());
-        self.batch.put(&keys::create_change_id_key(depot, change.id, row.number), &[]);
         if change.is_incomplete || change.operation_mark.is_some() {
             let value = change.operation_mark.as_ref().map(encode_value).unwrap_or_default();
             self.batch.put(&keys::create_incomplete_key(depot, row.number), &value);
@@ -224,6 +240,15 @@ impl Tables {
         self.require(self.list_number_rows(depot, number..ChangeNumber::MAX, 1)?.pop())
     }
 
+    /// Fails with `NotFound` if this replica has not applied `number`.
+    pub(super) fn require_number_row(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+    ) -> Result<NumberRow> {
+        self.get_number_row(depot, number)?.ok_or(StoreError::NotFound)
+    }
+
     pub(super) fn get_last_number_row(&self, depot: &str) -> Result<NumberRow> {
         Ok(self.get_depot_state(depot)?.last)
     }
@@ -259,6 +284,14 @@ impl Tables {
     }
 
     fn find_row_of_change(&self, depot: &str, id: ChangeId) -> Result<Option<NumberRow>> {
+        if let Some(branch) = self.find_branch(id) {
+            let is_in_depot = branch.record.branch.destination.get_depot() == depot;
+            return if is_in_depot {
+                self.get_number_row(depot, branch.record.number)
+            } else {
+                Ok(None)
+            };
+        }
         let change = self.locate_change(id)?;
         let Some(change) = change.filter(|change| change.first_path.get_depot() == depot) else {
             return Ok(None);
@@ -301,7 +334,10 @@ impl Tables {
         if number == 0 {
             return Ok(NumberedChange::default());
         }
-        let id = self.visit_version(change_address, |version| Ok(version.header.id))?;
+        let id = match self.find_row_branch(&row) {
+            Some(branch) => branch.record.id,
+            None => self.visit_version(change_address, |version| Ok(version.header.id))?,
+        };
         Ok(NumberedChange { number, id, time_us, digest })
     }
 }

@@ -62,6 +62,7 @@ impl Writer<'_> {
     fn replay_records(&self) -> Result<()> {
         let (tables, timelines) = (&self.catalog.tables, &self.catalog.timelines);
         timelines.iter().for_each(|timeline| timeline.lock().clear());
+        tables.load_branches()?;
         let has_restamps = !tables.index.scan_prefix(keys::RESTAMP_TABLE, 1)?.is_empty();
         tables.has_restamps.store(has_restamps, Ordering::Release);
         let backlog_end = tables.get_number(keys::BACKLOG_END_KEY)?;

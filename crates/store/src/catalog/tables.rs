@@ -4,7 +4,9 @@ use std::ops::{ControlFlow, Range};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use deltastore_model::{ChangeId, FilePath, Stamp, Version, VersionId};
+use parking_lot::RwLock;
 
+use super::branches::BranchTable;
 use super::file_state::FileState;
 use super::keys;
 use super::record::{Payload, StoredEntry, StoredHeader, read_stamp};
@@ -24,6 +26,7 @@ pub(super) struct Tables {
     pub backlog_end: AtomicU64,
     /// The sum of all `HeadReservation`s.
     pub reserved_head_count: AtomicU64,
+    pub branches: RwLock<BranchTable>,
 }
 
 /// A version's record, with the first record of its change if that is another one.

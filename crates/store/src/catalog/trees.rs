@@ -4,11 +4,13 @@ mod boundaries;
 mod changes;
 mod comparison;
 mod identified_operations;
+mod inheritance;
 mod operations;
 mod reader;
 
-pub use changes::{ChangeFilter, ChangePage, ChangeVersions};
+pub use changes::{ChangeFilter, ChangePage, ChangeVersions, VersionCursor};
 pub use comparison::{
     ComparedFile, ComparisonCursor, ComparisonPage, ComparisonQuery, FileSelection,
 };
 pub use reader::TreeHead;
+pub(super) use reader::TreeReader;

@@ -11,11 +11,13 @@ use deltastore_model::{
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 
+use super::defects::{DefectMarker, DefectMarks, SHORT_PATH_BYTES_MAX};
 use super::file_ids::put_file_ids;
 use super::file_state::{FileState, Head, OlderHeads};
 use super::record::{ChangeLocation, FORMAT_VERSION, encode_session, encode_stamp};
 use super::tables::{Lookup, StoredVersion, Tables};
 use super::timeline::{Item, Timeline};
+use super::trees::TreeReader;
 use super::{Applied, Catalog, ChangeKey, keys};
 use crate::index::{IndexBatch, IndexBytes};
 use crate::log::Appended;
@@ -41,10 +43,12 @@ struct EntryPlan {
     file_state: Option<FileState>,
     older_heads: OlderHeads,
     parents: SmallVec<[ParentFile; 1]>,
+    /// The parents that are inherited, each with whether it has a child already.
+    inherited_parents: Vec<(VersionId, bool)>,
 }
 
 /// The lookups for a change that is not stored and whose parents all are.
-pub(super) struct ChangePlan(Vec<EntryPlan>);
+pub(super) struct ChangePlan(Vec<EntryPlan>, DefectMarks);
 
 pub(super) enum Planned {
     New(ChangePlan),
@@ -86,6 +90,52 @@ impl Tables {
     }
 }
 
+/// Makes the lookups for the entries of one change.
+struct EntryPlanner<'a> {
+    entries: &'a [Entry],
+    reader: TreeReader<'a>,
+    marker: DefectMarker<'a>,
+    missing_parents: Vec<VersionId>,
+}
+
+impl EntryPlanner<'_> {
+    fn plan_entry(&mut self, entry: &Entry, id_key: IndexBytes) -> Result<EntryPlan> {
+        let (tables, path) = (self.reader.tables, &entry.path);
+        let file = tables.get_file(path.get_folded())?;
+        let inherited_heads = self.reader.list_inherited_heads(&file)?;
+        let (mut parent_addresses, mut parents) = (SmallVec::new(), SmallVec::new());
+        let mut inherited_parents = Vec::new();
+        for &id in &entry.parents {
+            if let Some(head) = inherited_heads.iter().find(|head| head.id == id) {
+                let has_child = tables.index.get(&keys::create_first_child_key(id))?.is_some();
+                inherited_parents.push((id, has_child));
+                let is_deletion = head.entry.content.is_none();
+                parents.push(ParentFile { file_id: head.file_id, is_deletion });
+            } else if let Some(head) = tables.find_parent(id, path, file.state.as_ref())? {
+                parent_addresses.push(head.address);
+                let file_id = tables.get_file_id(head.address, id)?;
+                parents.push(ParentFile { file_id, is_deletion: head.is_deletion });
+            } else {
+                self.missing_parents.push(id);
+            }
+        }
+        let older_heads = tables.plan_older_heads(file.state.as_ref(), parent_addresses)?;
+        if path.get_system_name().is_none() && !path.is_shelf_path() {
+            let has_other_heads = match &file.state {
+                Some(_) => older_heads != OlderHeads::Listed(SmallVec::new()),
+                None => {
+                    self.marker.add_new_file(&file, self.entries)?;
+                    inherited_parents.len() < inherited_heads.len()
+                }
+            };
+            if has_other_heads || path.as_str().len() > SHORT_PATH_BYTES_MAX {
+                self.marker.add_suspect(path.get_folded());
+            }
+        }
+        Ok(EntryPlan { id_key, file_state: file.state, older_heads, parents, inherited_parents })
+    }
+}
+
 impl Writer<'_> {
     fn get_tables(&self) -> &Tables {
         &self.catalog.tables
@@ -98,8 +148,9 @@ impl Writer<'_> {
             Lookup::Found(change) => return Ok(Planned::Stored(change)),
             Lookup::Absent { is_prefix_taken } => is_prefix_taken,
         };
-        let (mut plans, mut missing_parents) = (Vec::with_capacity(entries.len()), Vec::new());
-        let mut prefixes = BTreeSet::new();
+        let (mut plans, mut prefixes) = (Vec::with_capacity(entries.len()), BTreeSet::new());
+        let (reader, marker) = (TreeReader::new(tables), DefectMarker::new(tables));
+        let mut planner = EntryPlanner { entries, reader, marker, missing_parents: Vec::new() };
         for (entry_index, entry) in entries.iter().enumerate() {
             let version_id =
                 if entry_index == 0 { first_version_id } else { id.get_version_id(entry_index) };
@@ -109,29 +160,14 @@ impl Writer<'_> {
                 _ => tables.index.get(&prefix_key)?.is_some(),
             } || (entries.len() > 1
                 && !prefixes.insert(keys::get_id_prefix(version_id)));
-            let file_state = tables.get_file_state(&entry.path)?;
-            let (mut parent_addresses, mut parents) = (SmallVec::new(), SmallVec::new());
-            for &parent in &entry.parents {
-                match tables.find_parent(parent, &entry.path, file_state.as_ref())? {
-                    Some(Head { address, is_deletion }) => {
-                        parent_addresses.push(address);
-                        parents.push(ParentFile {
-                            file_id: tables.get_file_id(address, parent)?,
-                            is_deletion,
-                        });
-                    }
-                    None => missing_parents.push(parent),
-                }
-            }
             let id_key =
                 if is_prefix_taken { keys::create_full_id_key(version_id) } else { prefix_key };
-            let older_heads = tables.plan_older_heads(file_state.as_ref(), parent_addresses)?;
-            plans.push(EntryPlan { id_key, file_state, older_heads, parents });
+            plans.push(planner.plan_entry(entry, id_key)?);
         }
-        Ok(if missing_parents.is_empty() {
-            Planned::New(ChangePlan(plans))
+        Ok(if planner.missing_parents.is_empty() {
+            Planned::New(ChangePlan(plans, planner.marker.into_marks()))
         } else {
-            Planned::MissingParents(missing_parents)
+            Planned::MissingParents(planner.missing_parents)
         })
     }
 
@@ -154,8 +190,18 @@ impl Writer<'_> {
         let location = append()?;
         let mut batch = IndexBatch::default();
         put_file_ids(&mut batch, &file_ids, &location.addresses);
+        plan.1.put_keys(&mut batch);
         for ((plan, entry), &address) in plan.0.into_iter().zip(entries).zip(&location.addresses) {
             batch.put_unordered(&plan.id_key, &keys::encode_number(address));
+            for &(id, has_child) in &plan.inherited_parents {
+                match has_child {
+                    true => batch.put(&keys::create_later_child_key(id, address), &[]),
+                    false => batch.put_unordered(
+                        &keys::create_first_child_key(id),
+                        &keys::encode_number(address),
+                    ),
+                }
+            }
             if let Some(state) = &plan.file_state {
                 let mut heads = IndexBytes::new();
                 state.encode_heads(&mut heads);

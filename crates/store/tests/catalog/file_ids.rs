@@ -1,8 +1,8 @@
 //! File ids, and the other fields of format 3.
 
 use deltastore_model::{
-    Branch, BranchMerge, Change, ChangeRecord, CopySource, Entry, FileId, FilePath, LogEntry,
-    LogOperation, Origin, ShelfTarget, SourceTree, Stamp, VersionId,
+    BranchMerge, Change, ChangeRecord, CopySource, Entry, FileId, FilePath, Origin, ShelfTarget,
+    SourceTree, Stamp, VersionId,
 };
 use deltastore_runtime::MemoryDisk;
 use deltastore_store::{Applied, Catalog};
@@ -70,7 +70,7 @@ fn no_retry_removes_the_mark_of_a_forced_save() {
 }
 
 #[test]
-fn merges_and_shelves_are_stored_whole_and_a_branch_is_refused() {
+fn merges_and_shelves_are_stored_whole() {
     let disk = MemoryDisk::new(0);
     let catalog = open_catalog(&disk, 1);
     let parent = save_version(&catalog, 1, "d/a", &[]);
@@ -78,7 +78,7 @@ fn merges_and_shelves_are_stored_whole_and_a_branch_is_refused() {
     let header = template.change.get_header();
     let [directory, destination] = ["d/main", "d/next"].map(|text| FilePath::parse(text).unwrap());
     let source = SourceTree { directory, number: 1, digest: Default::default() };
-    let merge = BranchMerge { source: source.clone(), destination: destination.clone() };
+    let merge = BranchMerge { source, destination };
     let shelved = Entry {
         path: FilePath::create_shelf_path("ann", header.idempotency_key, 0),
         origin: Some(Origin::Edit),
@@ -95,10 +95,6 @@ fn merges_and_shelves_are_stored_whole_and_a_branch_is_refused() {
         catalog.apply_change(&record).unwrap();
         record
     });
-    let branch = Branch { header: header.clone(), source, destination, takes_newest: false }.into();
-    let operations = vec![LogOperation::Branch { branch, site: "a".into(), time_us: 0 }];
-    let entry = LogEntry { previous: Default::default(), operations };
-    assert!(catalog.apply_log_entry(0, &entry).unwrap_err().to_string().contains("d/next"));
     catalog.sync().unwrap();
     disk.close_handles();
     let catalog = open_catalog(&disk, 2);

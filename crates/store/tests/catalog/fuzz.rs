@@ -70,7 +70,9 @@ fn count_errors(catalog: &Catalog, records: &[ChangeRecord]) -> usize {
     let query = ListQuery { limit: 1000, ..Default::default() };
     results
         .push(catalog.list_files(&query, &|_| Some(catalog.get_position().sequence / 2)).map(drop));
-    results.push(catalog.list_changed_files(&PathSet::for_prefix(""), 0, u64::MAX, 1000).map(drop));
+    results.push(
+        catalog.list_changed_files(&PathSet::for_prefix(""), &0.into(), u64::MAX, 1000).map(drop),
+    );
     results.push(catalog.scan_contents(0, 1000, &|_| true).map(drop));
     for partition in 0..PARTITION_COUNT as u16 {
         results.push(catalog.summarize(partition, 1..u64::MAX).map(drop));

@@ -1,5 +1,6 @@
 //! The catalog through its public interface.
 
+mod branches;
 mod depot_log;
 mod faults;
 mod file_ids;
@@ -168,7 +169,7 @@ fn arbitrary_cursors_give_no_other_file_and_no_recovery() {
     for cursor in (0..end + 9).chain([1 << 48, 1 << 63, u64::MAX]) {
         let (log, _) = catalog.get_log(path, u64::MAX, Some(cursor), 10).unwrap();
         assert!(log.iter().all(|version| version.entry.path == *path));
-        catalog.list_changed_files(&PathSet::for_prefix(""), cursor, end, 10).unwrap();
+        catalog.list_changed_files(&PathSet::for_prefix(""), &cursor.into(), end, 10).unwrap();
         catalog.scan_contents(cursor, 10, &|_| true).unwrap();
         catalog.scrub(cursor, 100).unwrap();
     }

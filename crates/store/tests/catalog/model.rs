@@ -192,10 +192,10 @@ impl Checker<'_> {
         let mut files = Vec::new();
         let paths = PathSet::for_prefix(prefix.as_str());
         while after != as_of {
-            let page = self.catalog.list_changed_files(&paths, after, as_of, self.limit)?;
-            assert!(page.0.len() <= self.limit && page.1 > after);
+            let page = self.catalog.list_changed_files(&paths, &after.into(), as_of, self.limit)?;
+            assert!(page.0.len() <= self.limit && page.1.sequence > after);
             files.extend(page.0);
-            after = page.1;
+            after = page.1.sequence;
         }
         files
             .sort_by(|left, right| left.get_path().get_folded().cmp(right.get_path().get_folded()));

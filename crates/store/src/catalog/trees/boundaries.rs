@@ -15,7 +15,8 @@ const SHARED_VERSION_INTERVAL: u64 = 8192;
 
 impl Catalog {
     /// Returns the highest shared number up to `number`, or 0. A change is shared with a probability
-    /// that is proportional to its versions and decided by its digest, so all replicas agree.
+    /// that is proportional to its versions and decided by its digest, so all replicas agree. A branch
+    /// always is.
     pub fn find_shared_number(&self, depot: &str, number: ChangeNumber) -> Result<ChangeNumber> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
         tables.require_number_row(depot, number)?;
@@ -25,6 +26,9 @@ impl Catalog {
             for row in
                 tables.list_number_rows(depot, start..remaining.end, SCAN_COUNT)?.iter().rev()
             {
+                if tables.find_row_branch(row).is_some() {
+                    return Ok(row.number);
+                }
                 let entry_count = tables
                     .visit_version(row.change_address, |first| Ok(first.header.entry_count))?;
                 if u64::from_le_bytes(row.digest.0) % SHARED_VERSION_INTERVAL < entry_count as u64 {

@@ -1,6 +1,7 @@
 //! Lists numbered changes by path, author and time, and the versions of one change.
 
 use std::collections::BTreeSet;
+use std::iter::once;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::slice::from_mut;
 
@@ -10,9 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::comparison::PAGE_BYTES_TARGET;
 use super::operations::Operations;
-use super::reader::{SCAN_COUNT, TreeHead};
+use super::reader::{SCAN_COUNT, TreeHead, TreeReader};
 use crate::Result;
 use crate::catalog::Catalog;
+use crate::catalog::branches::StoredBranch;
 use crate::catalog::numbers::NumberRow;
 use crate::catalog::tables::{StoredVersion, Tables};
 
@@ -45,11 +47,19 @@ pub struct ChangePage {
     pub unfinished_operations: Vec<UnfinishedOperation>,
 }
 
+/// The next version of a change to list. The default is the first.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct VersionCursor {
+    entry_index: usize,
+    /// For a branch, which has no entries.
+    folded_path: String,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeVersions {
     pub change: ChangeDocument,
     pub versions: Vec<TreeHead>,
-    pub next_index: Option<usize>,
+    pub next_cursor: Option<VersionCursor>,
     /// Whether the change has a version in the range that is not readable.
     pub is_partial: bool,
 }
@@ -72,6 +82,88 @@ impl Tables {
         let is_incomplete = first.header.idempotency_key.marks_incomplete_change()
             && self.read_operation_mark(first)?.is_none();
         Ok(ChangeDocument { number, id, time, author, message, site, forced, is_incomplete })
+    }
+
+    fn describe_number(&self, row: &NumberRow) -> Result<ChangeDocument> {
+        let Some(branch) = self.find_row_branch(row) else {
+            return self
+                .visit_version(row.change_address, |first| self.describe_change(row, &first));
+        };
+        let SharedFields { author, message, time, site, forced } = branch.get_shared_fields();
+        let (number, id, is_incomplete) = (row.number, branch.record.id, false);
+        Ok(ChangeDocument { number, id, time, author, message, site, forced, is_incomplete })
+    }
+
+    /// Returns whether `branch`, which has `row`, inherits a file in `ranges`.
+    fn has_inherited_file(
+        &self,
+        (branch, row): (&StoredBranch, &NumberRow),
+        ranges: &[PathRange],
+    ) -> Result<bool> {
+        let mut reader = TreeReader::new(self);
+        for range in branch.select_ranges(ranges) {
+            if reader.has_live_file(&range, row)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns up to about `limit` versions of the change or branch at `row` in `ranges`, and the next
+    /// cursor.
+    fn list_row_versions(
+        &self,
+        row: &NumberRow,
+        ranges: &[PathRange],
+        (cursor, limit): (&VersionCursor, usize),
+    ) -> Result<(Vec<TreeHead>, Option<VersionCursor>)> {
+        let (mut reader, mut versions, mut byte_count) = (TreeReader::new(self), Vec::new(), 0);
+        // Returns whether the page is complete.
+        let mut add_versions = |heads: &mut dyn Iterator<Item = TreeHead>| {
+            versions.extend(heads.inspect(|head| {
+                byte_count += size_of::<TreeHead>() + head.entry.estimate_variable_bytes();
+            }));
+            versions.len() >= limit || byte_count >= PAGE_BYTES_TARGET
+        };
+        let mut is_complete = false;
+        if let Some(branch) = self.find_row_branch(row) {
+            for mut range in branch.select_ranges(ranges) {
+                range.start = range.start.max(cursor.folded_path.clone().into());
+                let flow = self.scan_files(&range, row.number, |file| {
+                    let heads = reader.list_inherited_heads(&file)?;
+                    if is_complete && !heads.is_empty() {
+                        return Ok(ControlFlow::Break(file.folded_path));
+                    }
+                    is_complete = add_versions(&mut heads.into_iter());
+                    Ok(ControlFlow::Continue(()))
+                })?;
+                if let ControlFlow::Break(folded_path) = flow {
+                    return Ok((versions, Some(VersionCursor { entry_index: 0, folded_path })));
+                }
+            }
+            return Ok((versions, None));
+        }
+        let (id, selections) = self.visit_version(row.change_address, |first| {
+            Ok((first.header.id, self.select_entries(&first, ranges, cursor.entry_index)?))
+        })?;
+        for entry_index in selections.into_iter().flatten() {
+            if is_complete {
+                return Ok((versions, Some(VersionCursor { entry_index, ..Default::default() })));
+            }
+            let address = self.visit_entry(id, entry_index, |version| Ok(version.address))?;
+            is_complete = add_versions(&mut once(reader.load_head(address)?.head));
+        }
+        Ok((versions, None))
+    }
+
+    /// Returns whether the change or branch at `row` has a version in `ranges`.
+    fn has_version_in(&self, row: &NumberRow, ranges: &[PathRange]) -> Result<bool> {
+        match self.find_row_branch(row) {
+            Some(branch) => self.has_inherited_file((&branch, row), ranges),
+            None => {
+                self.visit_version(row.change_address, |first| self.has_entry_in(&first, ranges))
+            }
+        }
     }
 
     pub(super) fn has_entry_in(&self, first: &StoredVersion, ranges: &[PathRange]) -> Result<bool> {
@@ -126,15 +218,23 @@ impl ChangeSearch<'_> {
         self.filter.author.as_ref().is_none_or(|selected| selected == author)
     }
 
-    fn is_selected(&self, first: &StoredVersion) -> Result<bool> {
-        Ok(self.is_selected_author(first.header.author)
-            && self.tables.has_entry_in(first, &self.filter.ranges)?)
+    /// Returns the change or branch at `row`, if it is selected.
+    fn select_change(&self, row: &NumberRow) -> Result<Option<ChangeDocument>> {
+        let (tables, ranges) = (self.tables, &self.filter.ranges);
+        if let Some(branch) = tables.find_row_branch(row) {
+            let is_selected = self.is_selected_author(&branch.record.branch.header.author)
+                && tables.has_inherited_file((&branch, row), ranges)?;
+            return is_selected.then(|| tables.describe_number(row)).transpose();
+        }
+        tables.visit_version(row.change_address, |first| {
+            let is_selected = self.is_selected_author(first.header.author)
+                && tables.has_entry_in(&first, ranges)?;
+            is_selected.then(|| tables.describe_change(row, &first)).transpose()
+        })
     }
 
     fn read_change(&self, number: ChangeNumber) -> Result<ChangeDocument> {
-        let row = self.tables.require_number_row(&self.filter.depot, number)?;
-        self.tables
-            .visit_version(row.change_address, |first| self.tables.describe_change(&row, &first))
+        self.tables.describe_number(&self.tables.require_number_row(&self.filter.depot, number)?)
     }
 
     /// Adds the unfinished operations to the filled page of `numbers`, and the last changes that have
@@ -181,14 +281,12 @@ impl ChangeSearch<'_> {
         &mut self,
         mut rows: impl DoubleEndedIterator<Item = Result<NumberRow>>,
     ) -> Result<()> {
-        let (tables, is_oldest_first) = (self.tables, self.filter.is_oldest_first);
+        let is_oldest_first = self.filter.is_oldest_first;
         while !self.is_complete()
             && let Some(row) = if is_oldest_first { rows.next() } else { rows.next_back() }
         {
             let row = row?;
-            let change = tables.visit_version(row.change_address, |first| {
-                self.is_selected(&first)?.then(|| tables.describe_change(&row, &first)).transpose()
-            })?;
+            let change = self.select_change(&row)?;
             self.byte_count += compute_encoded_size(&change);
             self.page.changes.extend(change);
             if is_oldest_first {
@@ -200,13 +298,15 @@ impl ChangeSearch<'_> {
         Ok(())
     }
 
-    /// Returns the numbers of all versions of the selected files, unless they are too many.
+    /// Returns the numbers of all versions of the selected files, and of their branches, unless they are too many.
     fn list_history_numbers(&self) -> Result<Option<BTreeSet<ChangeNumber>>> {
         let (tables, Range { start, end }) = (self.tables, &self.page.remaining);
         let count_max = (end - start).min(HISTORY_VERSION_COUNT_MAX) as usize;
-        let mut addresses = Vec::new();
+        let (mut addresses, mut branches) = (Vec::new(), Vec::new());
         for range in &self.filter.ranges {
-            let flow = tables.scan_files(range, |_, current| {
+            branches.extend(tables.list_branches(range));
+            let flow = tables.scan_files(range, 0, |file| {
+                let current = tables.require(file.state)?;
                 let states = tables.list_file_states(current, u64::MAX, count_max)?;
                 addresses.extend(states.iter().map(|state| state.get_latest_address()));
                 let is_too_long = addresses.len() >= count_max;
@@ -219,7 +319,8 @@ impl ChangeSearch<'_> {
         let get_number = |version: StoredVersion| tables.get_change_number(version.change_address);
         let numbers =
             addresses.into_iter().map(|address| tables.visit_version(address, get_number));
-        numbers.filter_map(Result::transpose).collect::<Result<_>>().map(Some)
+        let branch_numbers = branches.iter().map(|branch| Ok(branch.record.number));
+        numbers.filter_map(Result::transpose).chain(branch_numbers).collect::<Result<_>>().map(Some)
     }
 
     fn fill_page(&mut self) -> Result<()> {
@@ -282,20 +383,18 @@ impl Catalog {
         paths: &PathSet,
     ) -> Result<bool> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
-        tables.visit_version(tables.require_number_row(depot, number)?.change_address, |first| {
-            Ok(!tables.select_entries(&first, paths.get_ranges(), 0)?.is_empty())
-        })
+        tables.has_version_in(&tables.require_number_row(depot, number)?, paths.get_ranges())
     }
 
     /// Returns change `number` with up to `limit` of its versions in both `range` and
-    /// `readable_paths`, from the entry at `first_index` on; `NotFound` if no change has that number.
+    /// `readable_paths`, from `cursor` on; `NotFound` if no change has that number.
     pub fn list_change_versions(
         &self,
         depot: &str,
         number: ChangeNumber,
         range: &PathRange,
         readable_paths: &PathSet,
-        first_index: usize,
+        cursor: &VersionCursor,
         limit: usize,
     ) -> Result<ChangeVersions> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
@@ -304,29 +403,19 @@ impl Catalog {
         }
         let row = tables.require_number_row(depot, number)?;
         let ranges = readable_paths.intersect_range(range);
-        let (mut change, selections, entry_count) =
-            tables.visit_version(row.change_address, |first| {
-                let selections = tables.select_entries(&first, &ranges, 0)?;
-                let entry_count = tables.find_entry_indexes(&first, range)?.len();
-                Ok((tables.describe_change(&row, &first)?, selections, entry_count))
-            })?;
+        let mut change = tables.describe_number(&row)?;
         tables.mark_interruptions(depot, &ranges, from_mut(&mut change))?;
-        let is_partial = selections.iter().map(Range::len).sum::<usize>() < entry_count;
-        let mut indexes = selections.into_iter().flatten().filter(|&index| index >= first_index);
-        let (change_id, mut versions, mut byte_count) = (change.id, Vec::new(), 0);
-        while versions.len() < limit.max(1)
-            && byte_count < PAGE_BYTES_TARGET
-            && let Some(index) = indexes.next()
-        {
-            let read_entry = |version: StoredVersion| {
-                Ok((version.address, tables.require(version.entry.to_entry(None))?))
-            };
-            let (address, entry) = tables.visit_entry(change_id, index, read_entry)?;
-            byte_count += size_of::<TreeHead>() + entry.estimate_variable_bytes();
-            let id = change_id.get_version_id(index);
-            let file_id = tables.get_entry_file_id(address, id, &entry)?;
-            versions.push(TreeHead { id, file_id, change_id, entry });
-        }
-        Ok(ChangeVersions { change, versions, next_index: indexes.next(), is_partial })
+        let is_partial = tables.has_version_in(&row, &list_gaps(range, &ranges))?;
+        let (versions, next_cursor) =
+            tables.list_row_versions(&row, &ranges, (cursor, limit.max(1)))?;
+        Ok(ChangeVersions { change, versions, next_cursor, is_partial })
     }
+}
+
+/// Returns the parts of `bounds` that are outside the ascending `ranges`, which are within it.
+fn list_gaps(bounds: &PathRange, ranges: &[PathRange]) -> Vec<PathRange> {
+    let starts = once(&bounds.start).chain(ranges.iter().map(|range| &range.end));
+    let ends = ranges.iter().map(|range| &range.start).chain([&bounds.end]);
+    let gaps = starts.zip(ends).filter(|(start, end)| start < end);
+    gaps.map(|(start, end)| PathRange { start: start.clone(), end: end.clone() }).collect()
 }

@@ -1,6 +1,7 @@
 //! The difference between the trees at two numbers. A whole tree is its difference from number 0.
 
-use std::ops::{ControlFlow, Range};
+use std::mem::take;
+use std::ops::{ControlFlow, Range, RangeInclusive};
 
 use deltastore_model::api::ChangeTable;
 use deltastore_model::{ChangeId, ChangeNumber, FilePath, PathPrefix, PathRange, PathSet};
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::reader::{LoadedHead, SCAN_COUNT, TreeHead, TreeReader};
 use crate::Result;
 use crate::catalog::Catalog;
-use crate::catalog::file_state::FileState;
+use crate::catalog::files::File;
 use crate::catalog::numbers::NumberRow;
 
 /// A page ends after this many files, changes and entries were examined, selected or not.
@@ -36,8 +37,18 @@ pub enum FileSelection {
 /// The next item to examine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ComparisonCursor {
-    File { folded_path: String },
-    Entry { number: ChangeNumber, index: usize },
+    File {
+        folded_path: String,
+    },
+    Entry {
+        number: ChangeNumber,
+        index: usize,
+    },
+    /// A file of the branch with this number.
+    Inherited {
+        number: ChangeNumber,
+        folded_path: String,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,12 +108,12 @@ impl Comparison<'_> {
     /// Adds the file if `is_selected` accepts the number of its newest head at the higher number.
     fn compare_file(
         &mut self,
-        state: &FileState,
+        file: &File,
         is_selected: impl FnOnce(ChangeNumber) -> bool,
     ) -> Result<()> {
-        let later_heads = self.reader.find_heads(state, &self.rows[1])?;
+        let later_heads = self.reader.find_heads(file, &self.rows[1])?;
         if is_selected(later_heads.last().and_then(|head| head.change.number).unwrap_or(0)) {
-            let earlier_heads = self.reader.find_heads(state, &self.rows[0])?;
+            let earlier_heads = self.reader.find_heads(file, &self.rows[0])?;
             self.add_file([earlier_heads, later_heads]);
         }
         Ok(())
@@ -113,10 +124,7 @@ impl Comparison<'_> {
             if !self.begin_step() {
                 break;
             }
-            match self.reader.tables.get_file_state(path)? {
-                Some(state) => self.compare_file(&state, |_| true)?,
-                None => self.add_file(Default::default()),
-            }
+            self.compare_file(&self.reader.tables.get_file(path.get_folded())?, |_| true)?;
         }
         Ok(())
     }
@@ -126,31 +134,36 @@ impl Comparison<'_> {
     fn choose_first_cursor(&self) -> Result<ComparisonCursor> {
         let [low, high] = self.rows.map(|row| row.number);
         let mut remaining_counts = 0..(high - low).min(COUNTED_FILE_COUNT_MAX);
-        let mut count_file = |_: &str, _| {
+        let mut count_file = |_| {
             Ok(remaining_counts
                 .next()
                 .map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
         };
         for range in self.ranges.iter().filter(|_| low > 0) {
-            if self.reader.tables.scan_files(range, &mut count_file)?.is_break() {
+            if self.reader.tables.scan_files(range, high, &mut count_file)?.is_break() {
                 return Ok(ComparisonCursor::Entry { number: low + 1, index: 0 });
             }
         }
         Ok(ComparisonCursor::File { folded_path: String::new() })
     }
 
-    fn scan_files(&mut self, first_path: &str) -> Result<Option<ComparisonCursor>> {
-        let remainder = PathRange::starting_at(first_path);
-        let low = self.rows[0].number;
-        for range in self.ranges.iter().filter_map(|range| range.intersect(&remainder)) {
-            let flow = self.reader.tables.scan_files(&range, |path, state| {
+    /// Adds the files in `bounds` whose newest head has a number in `numbers`. Returns the next folded
+    /// path if the page is complete.
+    fn scan_files(
+        &mut self,
+        bounds: &PathRange,
+        numbers: RangeInclusive<ChangeNumber>,
+    ) -> Result<Option<String>> {
+        for range in self.ranges.iter().filter_map(|range| range.intersect(bounds)) {
+            let flow = self.reader.tables.scan_files(&range, self.rows[1].number, |file| {
                 if !self.begin_step() {
-                    return Ok(ControlFlow::Break(path.into()));
+                    return Ok(ControlFlow::Break(file.folded_path));
                 }
-                self.compare_file(&state, |number| number > low).map(ControlFlow::Continue)
+                self.compare_file(&file, |number| numbers.contains(&number))
+                    .map(ControlFlow::Continue)
             })?;
-            if let ControlFlow::Break(folded_path) = flow {
-                return Ok(Some(ComparisonCursor::File { folded_path }));
+            if flow.is_break() {
+                return Ok(flow.break_value());
             }
         }
         Ok(None)
@@ -164,20 +177,28 @@ impl Comparison<'_> {
     ) -> Result<Option<ComparisonCursor>> {
         for range in self.ranges {
             while let Some(remainder) = range.intersect(&PathRange::starting_at(&first_path)) {
-                let flow = self.reader.tables.scan_files(&remainder, |path, state| {
-                    if !self.begin_step() {
-                        return Ok(ControlFlow::Break((path.into(), true)));
-                    }
-                    let heads = self.reader.find_heads(&state, &self.rows[1])?;
-                    if heads.iter().all(|loaded| loaded.head.entry.content.is_none()) {
-                        return Ok(ControlFlow::Continue(()));
-                    }
-                    self.add_file([Vec::new(), heads]);
-                    // '0' follows '/', so it bounds the paths of a directory.
-                    Ok(path[prefix_length..].find('/').map_or(ControlFlow::Continue(()), |end| {
-                        ControlFlow::Break((format!("{}0", &path[..prefix_length + end]), false))
-                    }))
-                })?;
+                let flow =
+                    self.reader.tables.scan_files(&remainder, self.rows[1].number, |file| {
+                        let path = file.folded_path.as_str();
+                        if !self.begin_step() {
+                            return Ok(ControlFlow::Break((path.into(), true)));
+                        }
+                        let heads = self.reader.find_heads(&file, &self.rows[1])?;
+                        if heads.iter().all(|loaded| loaded.head.entry.content.is_none()) {
+                            return Ok(ControlFlow::Continue(()));
+                        }
+                        self.add_file([Vec::new(), heads]);
+                        // '0' follows '/', so it bounds the paths of a directory.
+                        Ok(path[prefix_length..].find('/').map_or(
+                            ControlFlow::Continue(()),
+                            |end| {
+                                ControlFlow::Break((
+                                    format!("{}0", &path[..prefix_length + end]),
+                                    false,
+                                ))
+                            },
+                        ))
+                    })?;
                 let ControlFlow::Break((folded_path, is_complete)) = flow else { break };
                 if is_complete {
                     return Ok(Some(ComparisonCursor::File { folded_path }));
@@ -192,12 +213,26 @@ impl Comparison<'_> {
         &mut self,
         mut number: ChangeNumber,
         mut first_index: usize,
+        mut first_path: String,
     ) -> Result<Option<ComparisonCursor>> {
         let (tables, end) = (self.reader.tables, self.rows[1].number + 1);
         while number < end {
             let rows = tables.list_number_rows(self.depot, number..end, SCAN_COUNT)?;
             tables.require(rows.first())?;
             for row in rows {
+                let (first_index, first_path) = (take(&mut first_index), take(&mut first_path));
+                number = row.number + 1;
+                if let Some(branch) = tables.find_row_branch(&row) {
+                    let mut bounds = PathRange::for_prefix(&branch.destination);
+                    bounds.start = bounds.start.max(first_path.into());
+                    let number = row.number;
+                    match self.scan_files(&bounds, number..=number)? {
+                        None => continue,
+                        Some(folded_path) => {
+                            return Ok(Some(ComparisonCursor::Inherited { number, folded_path }));
+                        }
+                    }
+                }
                 let (id, mut selections) = tables.visit_version(row.change_address, |first| {
                     Ok((first.header.id, tables.select_entries(&first, self.ranges, first_index)?))
                 })?;
@@ -209,8 +244,6 @@ impl Comparison<'_> {
                         return Ok(Some(ComparisonCursor::Entry { number: row.number, index }));
                     }
                 }
-                first_index = 0;
-                number = row.number + 1;
             }
         }
         Ok(None)
@@ -233,8 +266,8 @@ impl Comparison<'_> {
                 return Ok(Some(index));
             }
             let path = tables.visit_entry(id, index, |version| Ok(version.entry.parse_path()))?;
-            let state = tables.require(tables.get_file_state(&tables.require(path)?)?)?;
-            self.compare_file(&state, |newest_number| newest_number == number)?;
+            let file = tables.get_file(tables.require(path)?.get_folded())?;
+            self.compare_file(&file, |newest_number| newest_number == number)?;
         }
         Ok(None)
     }
@@ -257,8 +290,18 @@ impl Comparison<'_> {
             }
         };
         self.page.next_cursor = match cursor {
-            ComparisonCursor::File { folded_path } => self.scan_files(&folded_path)?,
-            ComparisonCursor::Entry { number, index } => self.scan_changes(number, index)?,
+            ComparisonCursor::File { folded_path } => {
+                let bounds = PathRange::starting_at(&folded_path);
+                let next_path =
+                    self.scan_files(&bounds, self.rows[0].number + 1..=ChangeNumber::MAX)?;
+                next_path.map(|folded_path| ComparisonCursor::File { folded_path })
+            }
+            ComparisonCursor::Entry { number, index } => {
+                self.scan_changes(number, index, String::new())?
+            }
+            ComparisonCursor::Inherited { number, folded_path } => {
+                self.scan_changes(number, 0, folded_path)?
+            }
         };
         Ok(())
     }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::slice::from_ref;
 
+use deltastore_model::api::UnfinishedOperation;
 use deltastore_model::{
     ChangeNumber, OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE, OperationMark, PathRange,
 };
@@ -56,6 +58,19 @@ impl Tables {
             false => (attributes.get(OPERATION_END_ATTRIBUTE))
                 .map(|ids| OperationMark::End(ids.split(' ').map(Into::into).collect())),
         })
+    }
+
+    /// Returns an operation of which the tree at `number` has only a part within `range`.
+    pub(in crate::catalog) fn find_unfinished_operation(
+        &self,
+        depot: &str,
+        range: &PathRange,
+        number: ChangeNumber,
+    ) -> Result<Option<UnfinishedOperation>> {
+        let operations = self.list_operations(depot, from_ref(range), number..number + 1)?;
+        let unfinished =
+            operations.into_iter().find(|operation| operation.is_unfinished_at(number));
+        Ok(unfinished.map(|Operation { id, start, .. }| UnfinishedOperation { id, number: start }))
     }
 
     /// Returns the operations with a part in `ranges` that are unfinished or end at one of `numbers`.

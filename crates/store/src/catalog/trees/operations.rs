@@ -53,10 +53,11 @@ impl<'a> Operations<'a> {
         loop {
             let rows = tables.list_number_rows(self.depot, numbers.clone(), SCAN_COUNT)?;
             for later in &rows {
-                let is_last = tables.visit_version(later.change_address, |first| {
-                    let is_complete = !first.header.idempotency_key.marks_incomplete_change();
-                    Ok(is_complete && first.header.author == author)
-                })?;
+                let is_last = tables.find_row_branch(later).is_none()
+                    && tables.visit_version(later.change_address, |first| {
+                        let is_complete = !first.header.idempotency_key.marks_incomplete_change();
+                        Ok(is_complete && first.header.author == author)
+                    })?;
                 if is_last || later.time_us > row.time_us.saturating_add(PART_TIMEOUT_US) {
                     return Ok(later.number);
                 }

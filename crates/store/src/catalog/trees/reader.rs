@@ -1,24 +1,27 @@
 //! Reads the heads of files at a change number, and the entries of numbered changes.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 use std::rc::Rc;
 
 use deltastore_model::api::{SharedFields, convert_time};
 use deltastore_model::{
-    ChangeId, ChangeNumber, Entry, FileId, PathRange, Version, VersionId, intern_message,
+    ChangeId, ChangeNumber, Entry, FileId, NumberedBranch, PathRange, Version, VersionId,
+    intern_message,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Result;
+use crate::catalog::branches::StoredBranch;
 use crate::catalog::file_state::FileState;
+use crate::catalog::files::File;
 use crate::catalog::heads::HeadReservation;
 use crate::catalog::keys;
 use crate::catalog::numbers::NumberRow;
 use crate::catalog::record::Payload;
 use crate::catalog::tables::{StoredVersion, Tables};
-use crate::{Result, StoreError};
 
-/// The files or numbers that are taken from the index at once.
+/// The numbers that are taken from the index at once.
 pub(super) const SCAN_COUNT: usize = 256;
 /// Bounds the memory of the cached changes, whose messages may be long.
 const CACHED_CHANGE_COUNT_MAX: usize = 256;
@@ -38,19 +41,19 @@ impl From<Version> for TreeHead {
     }
 }
 
-pub(super) struct CachedChange {
+pub(in crate::catalog) struct CachedChange {
     pub id: ChangeId,
     pub number: Option<ChangeNumber>,
     pub fields: SharedFields,
 }
 
-pub(super) struct LoadedHead {
+pub(in crate::catalog) struct LoadedHead {
     pub head: TreeHead,
     pub change: Rc<CachedChange>,
 }
 
 /// Reads the first record of a change once, however many of its versions are read.
-pub(super) struct TreeReader<'a> {
+pub(in crate::catalog) struct TreeReader<'a> {
     pub tables: &'a Tables,
     /// By the address of the change.
     changes: HashMap<u64, Rc<CachedChange>>,
@@ -70,14 +73,21 @@ impl<'a> TreeReader<'a> {
             let fields = self.tables.read_shared_fields(&version)?;
             Ok(Rc::new(CachedChange { id: version.header.id, number, fields }))
         })?;
-        if self.changes.len() == CACHED_CHANGE_COUNT_MAX {
+        if self.changes.len() >= CACHED_CHANGE_COUNT_MAX {
             self.changes.clear();
         }
         self.changes.insert(address, change.clone());
         Ok(change)
     }
 
-    fn load_head(&mut self, address: u64) -> Result<LoadedHead> {
+    fn load_branch(&mut self, branch: &StoredBranch) -> Rc<CachedChange> {
+        let NumberedBranch { id, number, .. } = branch.record;
+        let describe =
+            || CachedChange { id, number: Some(number), fields: branch.get_shared_fields() };
+        self.changes.entry(branch.addresses.start).or_insert_with(|| describe().into()).clone()
+    }
+
+    pub(super) fn load_head(&mut self, address: u64) -> Result<LoadedHead> {
         let (tables, record) = (self.tables, self.tables.read_record(address)?);
         let (distance, entry_index, entry) = match Payload::parse(&record.payload) {
             Some(Payload::Change(_, entry)) => (0, 0, entry),
@@ -93,7 +103,29 @@ impl<'a> TreeReader<'a> {
     }
 
     /// Returns a file's heads in the tree at `row`, in order of their numbers.
-    pub fn find_heads(&mut self, current: &FileState, row: &NumberRow) -> Result<Vec<LoadedHead>> {
+    pub fn find_heads(&mut self, file: &File, row: &NumberRow) -> Result<Vec<LoadedHead>> {
+        let stored_heads = file.state.as_ref().map(|state| self.find_stored_heads(state, row));
+        let stored_heads = stored_heads.transpose()?.unwrap_or_default();
+        let Some(branch) = file.get_branch().filter(|branch| branch.record.number <= row.number)
+        else {
+            return Ok(stored_heads);
+        };
+        let mut heads = Vec::new();
+        for head in self.list_inherited_heads(file)? {
+            if stored_heads.is_empty() || !self.has_numbered_child(head.id, row.number)? {
+                heads.push(LoadedHead { head, change: self.load_branch(branch) });
+            }
+        }
+        heads.extend(stored_heads);
+        Ok(heads)
+    }
+
+    /// Like `find_heads`, without the inherited ones. `current` is the file's current state.
+    pub(super) fn find_stored_heads(
+        &mut self,
+        current: &FileState,
+        row: &NumberRow,
+    ) -> Result<Vec<LoadedHead>> {
         let tables = self.tables;
         let Some(state) = tables.rewind_file_state(current.clone(), row.as_of)? else {
             return Ok(Vec::new());
@@ -106,6 +138,19 @@ impl<'a> TreeReader<'a> {
         let mut heads = tables.find_heads_among(&state, load, |loaded| &loaded.head.entry)?;
         heads.sort_unstable_by_key(|loaded| loaded.change.number);
         Ok(heads)
+    }
+}
+
+impl StoredBranch {
+    pub(super) fn get_shared_fields(&self) -> SharedFields {
+        let NumberedBranch { branch, time_us, site, .. } = &self.record;
+        SharedFields {
+            author: branch.header.author.clone(),
+            message: branch.header.message.clone(),
+            time: convert_time(*time_us),
+            site: site.clone(),
+            forced: false,
+        }
     }
 }
 
@@ -137,7 +182,12 @@ impl Tables {
                     Some(&address) => address,
                     None => {
                         let lookup = self.find_version(parent, |parent| Ok(parent.address))?;
-                        self.require(lookup.into_option())?
+                        let Some(address) = lookup.into_option() else {
+                            // The parent is inherited.
+                            self.require(self.get_number(&keys::create_first_child_key(parent))?)?;
+                            continue;
+                        };
+                        address
                     }
                 };
                 if !frontier.is_empty() {
@@ -152,15 +202,6 @@ impl Tables {
             heads.extend(is_selected.then_some(version));
         }
         Ok(heads)
-    }
-
-    /// Fails with `NotFound` if this replica has not applied `number`.
-    pub(super) fn require_number_row(
-        &self,
-        depot: &str,
-        number: ChangeNumber,
-    ) -> Result<NumberRow> {
-        self.get_number_row(depot, number)?.ok_or(StoreError::NotFound)
     }
 
     pub(super) fn read_shared_fields(&self, version: &StoredVersion) -> Result<SharedFields> {
@@ -226,33 +267,5 @@ impl Tables {
         }
         selections.retain(|indexes| !indexes.is_empty());
         Ok(selections)
-    }
-
-    /// Passes the folded path and the current state of each file in `range` to `visit`, in order.
-    pub(super) fn scan_files<B>(
-        &self,
-        range: &PathRange,
-        mut visit: impl FnMut(&str, FileState) -> Result<ControlFlow<B>>,
-    ) -> Result<ControlFlow<B>> {
-        let [mut start, end] = [&range.start, &range.end].map(|bound| {
-            let mut key = keys::create_file_key("");
-            key.extend_from_slice(bound);
-            key
-        });
-        loop {
-            let entries = self.index.scan(&start, Some(&end), SCAN_COUNT)?;
-            for (key, value) in &entries {
-                let (path, state) = (keys::parse_file_key(key), FileState::parse(value));
-                let flow = visit(self.require(path)?, self.require(state)?)?;
-                if flow.is_break() {
-                    return Ok(flow);
-                }
-            }
-            let Some((last_key, _)) = entries.get(SCAN_COUNT - 1) else {
-                return Ok(ControlFlow::Continue(()));
-            };
-            start = last_key.clone();
-            start.push(0);
-        }
     }
 }
