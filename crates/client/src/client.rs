@@ -52,15 +52,17 @@ pub(crate) async fn run_job<T: Send + 'static>(
 impl Client {
     /// Validates `options`. It does not connect.
     pub fn new(options: ClientOptions) -> Result<Self> {
-        let (mut topology, transport) = (Topology::new(&options.urls)?, Transport::new(&options)?);
-        let directory = options.layout_directory.as_ref().filter(|_| options.discovers_nodes);
+        let directory = options.layout_directory.as_deref().filter(|_| options.discovers_nodes);
         let layout_file = directory.map(|directory| Arc::new(LayoutFile::new(directory, &options)));
+        let mut topology = Topology::new(&options.urls, layout_file.clone())?;
+        let transport = Transport::new(&options)?;
         if let Some((stored, age)) = layout_file.as_ref().and_then(|file| file.read_layout())
             && let Ok(restored) = topology.with_layout(stored.reply, age)
         {
             transport.record_round_trip(stored.round_trip);
             topology = restored;
             topology.rotation = stored.rotation;
+            transport.set_nodes(topology.get_endpoints_by_name());
         }
         Ok(Self {
             topology: Arc::new(RwLock::new(Arc::new(topology))),
@@ -163,6 +165,7 @@ impl Client {
         if topology.is_expired() {
             let reply = self.get_layout().await?;
             topology = Arc::new(topology.with_layout(reply.clone(), Duration::ZERO)?);
+            self.transport.set_nodes(topology.get_endpoints_by_name());
             *self.topology.write() = topology.clone();
             // Only a reply shows that a balancer is reachable, and the nodes behind it may not be.
             if let Some(file) = self.layout_file.clone().filter(|_| !topology.has_balancer()) {

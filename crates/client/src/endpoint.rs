@@ -9,6 +9,7 @@ use hyper::Method;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::routing::{LayoutFile, SuspectFile};
 use crate::transport::{Request, Transport};
 
 /// A node that is silent for this long during a request is probed.
@@ -29,7 +30,11 @@ const REPEATED_PROBE_COUNT: usize = 5;
 const CONTROL_NODE_COUNT: usize = 3;
 /// The pause after a failed probe, which limits the connection attempts to a dead node.
 const PROBE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A node that has replied within this time is not suspected on the report of another.
+const REPORT_AGE_MAX: Duration = Duration::from_secs(2);
 const PROBE_TARGET: &str = "/healthz";
+/// A trivial request whose reply names the unreachable nodes, which only a user may know.
+const REPORT_TARGET: &str = "/v1/whoami";
 /// The reads, and the other requests, that await one node's reply. Each needs a connection, so
 /// without a limit every delay of the node would be followed by a burst of handshakes.
 const REQUEST_COUNT_MAX: usize = 128;
@@ -48,6 +53,7 @@ struct Liveness {
 pub(crate) struct Endpoint {
     pub url: String,
     liveness: Mutex<Liveness>,
+    suspect_file: Option<SuspectFile>,
     /// The start of the last silence that `confirm_silence` attributed to the node.
     confirmed_silence_time: tokio::sync::Mutex<Option<Instant>>,
     /// Apart, so that saves that wait for another site do not hold up reads.
@@ -56,10 +62,27 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub fn new(url: String) -> Arc<Self> {
-        let [read_permits, other_permits] = [REQUEST_COUNT_MAX; 2].map(Semaphore::new);
-        let (liveness, confirmed_silence_time) = Default::default();
-        Arc::new(Self { url, liveness, confirmed_silence_time, read_permits, other_permits })
+    /// The processes with the same `layout_file` share their suspicion of the node.
+    pub fn new(url: String, layout_file: Option<&LayoutFile>) -> Arc<Self> {
+        let suspect_file = layout_file.map(|file| file.get_suspect_file(&url));
+        let is_suspect = suspect_file.as_ref().is_some_and(SuspectFile::exists);
+        Arc::new(Self {
+            url,
+            liveness: Liveness { is_suspect, ..Liveness::default() }.into(),
+            suspect_file,
+            confirmed_silence_time: Default::default(),
+            read_permits: Semaphore::new(REQUEST_COUNT_MAX),
+            other_permits: Semaphore::new(REQUEST_COUNT_MAX),
+        })
+    }
+
+    fn set_suspect(&self, liveness: &mut Liveness, is_suspect: bool) {
+        if std::mem::replace(&mut liveness.is_suspect, is_suspect) != is_suspect
+            && let Some(file) = &self.suspect_file
+        {
+            // After a failure, the next process finds out by itself.
+            let _ = if is_suspect { file.create() } else { file.remove() };
+        }
     }
 
     pub async fn acquire_permit(&self, method: &Method) -> SemaphorePermit<'_> {
@@ -71,11 +94,20 @@ impl Endpoint {
     pub fn record_reply(&self, is_success: bool) {
         let mut liveness = self.liveness.lock();
         (liveness.last_reply_time, liveness.silence_time) = (Some(Instant::now()), None);
-        liveness.is_suspect &= !is_success;
+        if is_success {
+            self.set_suspect(&mut liveness, false);
+        }
     }
 
     pub fn record_failure(&self) {
-        self.liveness.lock().is_suspect = true;
+        self.set_suspect(&mut self.liveness.lock(), true);
+    }
+
+    /// Records that the node does not answer another node.
+    pub fn record_unreachable(&self) {
+        if !self.has_replied_within(REPORT_AGE_MAX) {
+            self.record_failure();
+        }
     }
 
     pub fn record_retry_after(&self, delay: Duration) {
@@ -86,7 +118,7 @@ impl Endpoint {
         self.liveness.lock().retry_time
     }
 
-    /// Returns whether the node failed or stalled, and has not served a request since.
+    /// Returns whether the node failed, stalled or was reported, and has not served a request since.
     pub fn is_suspect(&self) -> bool {
         self.liveness.lock().is_suspect
     }
@@ -139,7 +171,7 @@ impl Endpoint {
         let start_time = Instant::now();
         // The first request to a node includes the handshakes, and its probe would need its own.
         if !self.has_replied_within(Duration::MAX) {
-            tokio::time::sleep(PROBE_DELAY).await;
+            tokio::time::sleep((2 * transport.get_round_trip()).min(PROBE_DELAY)).await;
         }
         loop {
             let interval = (start_time.elapsed() / 2).clamp(PROBE_DELAY, CHECK_INTERVAL_MAX);
@@ -151,6 +183,26 @@ impl Endpoint {
                 return silence_time;
             }
         }
+    }
+
+    /// Returns the start of a silence of `timeout`, if `other` then reports the node as unreachable.
+    /// So the first request after a failure does not wait until this process has confirmed it.
+    pub async fn find_reported_silence(
+        self: &Arc<Self>,
+        transport: &Arc<Transport>,
+        timeout: Duration,
+        other: &Arc<Endpoint>,
+    ) -> Option<Instant> {
+        if self.is_suspect() || self.has_replied_within(REPORT_AGE_MAX) {
+            return None;
+        }
+        let silence_time = self.wait_until_silent(transport, timeout).await;
+        if !self.is_suspect() {
+            let request = Request::new(Method::GET, REPORT_TARGET);
+            // Reading the body keeps the connection for the next attempt.
+            transport.send_now(other, &request).await.ok()?.read_body(1 << 20).await.ok()?;
+        }
+        (self.is_suspect() && self.is_silent_since(silence_time)).then_some(silence_time)
     }
 
     pub fn is_silent_since(&self, silence_time: Instant) -> bool {
@@ -227,7 +279,7 @@ mod tests {
 
     #[test]
     fn only_a_success_ends_a_suspicion() {
-        let endpoint = Endpoint::new(String::new());
+        let endpoint = Endpoint::new(String::new(), None);
         endpoint.record_reply(false);
         assert!(!endpoint.is_suspect());
         endpoint.record_failure();
@@ -238,8 +290,22 @@ mod tests {
     }
 
     #[test]
+    fn later_processes_inherit_a_suspicion_until_a_success() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = crate::ClientOptions::new(Vec::new(), String::new());
+        let file = LayoutFile::new(&directory.path().join("absent"), &options);
+        let create_endpoint = |url: &str| Endpoint::new(url.into(), Some(&file));
+        create_endpoint("a1").record_unreachable();
+        assert_eq!(["a1", "a2"].map(|url| create_endpoint(url).is_suspect()), [true, false]);
+        let endpoint = create_endpoint("a1");
+        endpoint.record_reply(true);
+        endpoint.record_unreachable();
+        assert!(!create_endpoint("a1").is_suspect());
+    }
+
+    #[test]
     fn requests_share_the_start_of_a_silence_until_a_reply() {
-        let endpoint = Endpoint::new(String::new());
+        let endpoint = Endpoint::new(String::new(), None);
         let silence_time = endpoint.record_silence();
         assert!(silence_time.is_some() && endpoint.record_silence() == silence_time);
         endpoint.record_reply(false);
@@ -248,7 +314,7 @@ mod tests {
 
     #[tokio::test]
     async fn saves_at_their_limit_do_not_hold_up_reads() {
-        let endpoint = Endpoint::new(String::new());
+        let endpoint = Endpoint::new(String::new(), None);
         let acquire_permit =
             |method| tokio::task::unconstrained(endpoint.acquire_permit(method)).now_or_never();
         let mut permits = Vec::from_iter(std::iter::from_fn(|| acquire_permit(&Method::PUT)));

@@ -16,6 +16,8 @@ use crate::{Activity, Error, Result};
 
 /// A node that leaves a probe unanswered for this long, plus the terms below, is hedged.
 const STALL_TIMEOUT: Duration = Duration::from_millis(25);
+/// The same, before another node is asked whether it finds the node unreachable.
+const REPORT_TIMEOUT: Duration = Duration::from_millis(4);
 /// A probe on a new connection needs the TCP and TLS handshakes and its own round trip.
 const PROBE_ROUND_TRIP_COUNT: u32 = 4;
 /// A hedge repeats the transfer, so a large one waits a nanosecond per byte, up to this limit.
@@ -199,7 +201,14 @@ impl<'a> Failover<'a> {
         }
         let (transport, timeout) = (self.transport, self.get_stall_timeout());
         let retry_timeout = self.retry_timeout;
-        async move {
+        let is_reporter = |other: &&Arc<Endpoint>| other.url != endpoint.url && !other.is_suspect();
+        let (reporter, silent) =
+            (self.endpoints.iter().find(is_reporter).cloned(), endpoint.clone());
+        let report = async move {
+            let timeout = REPORT_TIMEOUT + transport.get_round_trip() * PROBE_ROUND_TRIP_COUNT;
+            Box::pin(silent.find_reported_silence(transport, timeout, &reporter?)).await
+        };
+        let stall = async move {
             loop {
                 let silence_time = endpoint.wait_until_silent(transport, timeout).await;
                 others.sort_by_cached_key(|other| {
@@ -214,6 +223,13 @@ impl<'a> Failover<'a> {
                     endpoint.record_failure();
                     return silence_time;
                 }
+            }
+        };
+        async move {
+            tokio::select! {
+                biased;
+                silence_time = stall => silence_time,
+                Some(silence_time) = report => silence_time,
             }
         }
     }
@@ -375,7 +391,7 @@ mod tests {
         ] {
             let options = ClientOptions::new(vec!["https://a1.test".into()], String::new());
             let transport = Arc::new(Transport::new(&options).unwrap());
-            let endpoints = vec![Endpoint::new("https://a1.test".into())];
+            let endpoints = vec![Endpoint::new("https://a1.test".into(), None)];
             let mut failover =
                 Failover::new(&transport, endpoints, Policy::for_commit(0), options.retry_timeout);
             let (attempt, handle) = abortable(tokio::time::sleep(delay).map(|()| reply));
@@ -393,7 +409,7 @@ mod tests {
         {
             let urls =
                 Vec::from_iter((0..node_count).map(|index| format!("https://a{index}.test")));
-            let endpoints = urls.iter().cloned().map(Endpoint::new).collect();
+            let endpoints = urls.iter().cloned().map(|url| Endpoint::new(url, None)).collect();
             let options = ClientOptions::new(urls.clone(), String::new());
             let transport = Arc::new(Transport::new(&options).unwrap());
             let attempt_count = Cell::new(0);

@@ -16,8 +16,8 @@ pub struct ClientOptions {
     /// Whether to learn the site's other nodes and send each request straight to its holder. Turn
     /// it off when `urls` name a proxy that must not be bypassed.
     pub discovers_nodes: bool,
-    /// Where the discovered nodes are kept, so that a later process need not ask for them before its
-    /// first request. The token is sent to them, so only this user may be able to write to it.
+    /// Where the discovered nodes, and which of them have failed, are kept for later
+    /// processes. The token is sent to them, so only this user may be able to write to it.
     pub layout_directory: Option<PathBuf>,
 }
 

@@ -2,13 +2,14 @@
 
 mod layout_file;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltastore_model::api::LayoutReply;
-use deltastore_model::{Layout, NodeEntry, NodeState, Site, StorageKey};
+use deltastore_model::{Layout, Name, NodeEntry, NodeState, Site, StorageKey};
 
-pub(crate) use self::layout_file::{LayoutFile, StoredLayout};
+pub(crate) use self::layout_file::{LayoutFile, StoredLayout, SuspectFile};
 use crate::endpoint::Endpoint;
 use crate::transport::{POOL_IDLE_TIMEOUT, check_url};
 use crate::{Error, Result};
@@ -41,20 +42,25 @@ pub(crate) struct Topology {
     /// Spreads the clients over equivalent nodes.
     pub rotation: usize,
     expiry_time: Instant,
+    /// See `Endpoint::new`.
+    layout_file: Option<Arc<LayoutFile>>,
 }
 
 impl Topology {
-    pub fn new(urls: &[String]) -> Result<Self> {
+    pub fn new(urls: &[String], layout_file: Option<Arc<LayoutFile>>) -> Result<Self> {
         if urls.is_empty() {
             return Err(Error::InvalidOptions("the list of URLs is empty; name a node".into()));
         }
-        let seeds = urls.iter().map(|url| check_url(url).map(Endpoint::new));
+        let seeds = urls
+            .iter()
+            .map(|url| check_url(url).map(|url| Endpoint::new(url, layout_file.as_deref())));
         Ok(Self {
             seeds: seeds.collect::<Result<_>>()?,
             site: None,
             endpoints: Vec::new(),
             rotation: rand::random::<u16>().into(),
             expiry_time: Instant::now(),
+            layout_file,
         })
     }
 
@@ -83,7 +89,7 @@ impl Topology {
             let url = check_url(&node.url).ok().filter(|_| node.state != NodeState::Dead)?;
             let mut known = self.seeds.iter().chain(self.endpoints.iter().flatten());
             let endpoint = known.find(|endpoint| endpoint.url == url).cloned();
-            Some(endpoint.unwrap_or_else(|| Endpoint::new(url)))
+            Some(endpoint.unwrap_or_else(|| Endpoint::new(url, self.layout_file.as_deref())))
         };
         Ok(Self {
             seeds: self.seeds.clone(),
@@ -91,7 +97,13 @@ impl Topology {
             site: Some(site),
             rotation: self.rotation,
             expiry_time: Instant::now() + LAYOUT_LIFETIME.saturating_sub(age),
+            layout_file: self.layout_file.clone(),
         })
+    }
+
+    pub fn get_endpoints_by_name(&self) -> BTreeMap<Name, Arc<Endpoint>> {
+        let nodes = self.site.iter().flat_map(|site| &site.nodes).zip(&self.endpoints);
+        nodes.filter_map(|(node, endpoint)| Some((node.name.clone(), endpoint.clone()?))).collect()
     }
 
     /// Returns the seeds' URLs, then those of the site's other nodes.
@@ -169,7 +181,7 @@ mod tests {
     fn holders_and_replicas_come_first_and_every_node_once() {
         let layout = Layout::new(vec![create_site("a"), create_site("b")]).unwrap();
         let (site, partition) = (layout.sites[1].clone(), layout.get_partition("assets"));
-        let seeds = Topology::new(&["https://b1.test/".into(), "https://proxy.test".into()]);
+        let seeds = Topology::new(&["https://b1.test/".into(), "https://proxy.test".into()], None);
         let reply = LayoutReply { name: "b1".into(), site: "b".into(), layout };
         let topology = seeds.unwrap().with_layout(reply, Duration::ZERO).unwrap();
         let rank_urls = |route| -> Vec<String> {

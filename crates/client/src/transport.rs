@@ -3,14 +3,15 @@
 mod body;
 mod deadline;
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deltastore_model::ErrorCode;
 use deltastore_model::api::{ErrorReply, header};
+use deltastore_model::{ErrorCode, Name};
 use deltastore_scheduler::JobContext;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -256,6 +257,8 @@ pub(crate) struct Transport {
     authorization: HeaderValue,
     shortest_round_trip_us: AtomicU64,
     has_contact: AtomicBool,
+    /// The site's nodes, which a reply may name as unreachable.
+    nodes: RwLock<BTreeMap<Name, Arc<Endpoint>>>,
     pub forks: Forks,
 }
 
@@ -282,8 +285,13 @@ impl Transport {
             authorization,
             shortest_round_trip_us: u64::MAX.into(),
             has_contact: false.into(),
+            nodes: RwLock::default(),
             forks: Forks::default(),
         })
+    }
+
+    pub fn set_nodes(&self, nodes: BTreeMap<Name, Arc<Endpoint>>) {
+        *self.nodes.write() = nodes;
     }
 
     /// Returns whether any node has replied to this process.
@@ -374,6 +382,11 @@ impl Transport {
         {
             self.forks.record_id(id);
         }
+        if let Some(Ok(names)) = head.headers.get(header::UNREACHABLE).map(HeaderValue::to_str) {
+            let nodes = self.nodes.read();
+            let endpoints = names.split(',').filter_map(|name| nodes.get(name.trim()));
+            endpoints.for_each(|endpoint| endpoint.record_unreachable());
+        }
         let response = Response {
             status: head.status,
             retry_after: head.headers.get(RETRY_AFTER).and_then(parse_retry_after),
@@ -440,7 +453,7 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let transport =
             Transport::new(&ClientOptions::new(vec![url.clone()], String::new())).unwrap();
-        let (endpoint, request) = (Endpoint::new(url), Request::new(Method::GET, "/"));
+        let (endpoint, request) = (Endpoint::new(url, None), Request::new(Method::GET, "/"));
         let read_head = async {
             let (mut stream, mut head) = (listener.accept().await.unwrap().0, String::new());
             while !head.ends_with("\r\n\r\n") {
@@ -460,7 +473,7 @@ mod tests {
         let url = format!("http://{}", listener.local_addr().unwrap());
         let transport =
             Transport::new(&ClientOptions::new(vec![url.clone()], String::new())).unwrap();
-        let (endpoint, request) = (Endpoint::new(url), Request::new(Method::GET, "/"));
+        let (endpoint, request) = (Endpoint::new(url, None), Request::new(Method::GET, "/"));
         let read = request.clone().with_unknown_work();
         for (request, expects_timeout) in [(&read, true), (&read, false), (&request, true)] {
             let send_head = async {

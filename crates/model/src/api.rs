@@ -70,6 +70,8 @@ pub mod header {
     pub const TOTAL_SIZE: &str = "deltastore-total-size";
     /// In a reply the cluster's [`ForkId`](crate::ForkId), and in a request all that the client knows.
     pub const FORK: &str = "deltastore-fork";
+    /// In a reply: the comma-separated nodes of the site that do not answer the replying node.
+    pub const UNREACHABLE: &str = "deltastore-unreachable";
     pub const PREFER: &str = "prefer";
     pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 }

@@ -63,6 +63,10 @@ fn add_response_headers(route: &Route, responses: &mut Value) {
     };
     add_header(&["default"], "Retry-After", "With 503: the seconds to wait.");
     add_header(&["default"], "WWW-Authenticate", "With 401: the scheme.");
+    if matches!(route.handler, Handler::Authenticated(..)) {
+        let description = "The comma-separated nodes of this site that do not answer, if any.";
+        add_header(&[route.status.as_str()], "Deltastore-Unreachable", description);
+    }
     if checks_fork(route) {
         let description = "After a recovery from one site: an id to repeat in later requests.";
         add_header(&[route.status.as_str()], "Deltastore-Fork", description);

@@ -265,6 +265,12 @@ impl Service {
             let value = id.to_string().try_into().expect("a fork id is ASCII");
             response.headers_mut().insert(header::FORK, value);
         }
+        if let Ok(response) = &mut result
+            && let names @ [_, ..] = &self.node.list_silent_nodes()[..]
+            && let Ok(value) = names.join(",").try_into()
+        {
+            response.headers_mut().insert(header::UNREACHABLE, value);
+        }
         result
     }
 

@@ -113,6 +113,36 @@ async fn paused_node_causes_no_error_and_no_duplicate() {
 }
 
 #[test]
+fn paused_node_is_remembered_until_it_returns() {
+    let cluster = DevCluster::start(2, 3);
+    let cache_directory = cluster.get_directory().join("layouts");
+    let urls = vec![cluster.get_node("a1").url.clone()];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // Each client is new, as that of a command is.
+    let count_suspects = |paths: &[&str]| {
+        let options = ClientOptions::new(urls.clone(), cluster.get_token().into());
+        let layout_directory = Some(cache_directory.clone());
+        let client = Client::new(ClientOptions { layout_directory, ..options }).unwrap();
+        runtime.block_on(async {
+            client.list_node_urls().await.unwrap();
+            client.get_identity().await.unwrap();
+            for path in paths {
+                client.list_files(path, &ListOptions::default()).await.unwrap();
+            }
+        });
+        let files = fs::read_dir(&cache_directory).unwrap().map(|entry| entry.unwrap().path());
+        files.filter(|path| path.extension().is_some_and(|name| name == "suspect")).count()
+    };
+    count_suspects(&[]);
+    cluster.signal_node("a2", Signal::STOP);
+    wait_until("a2 is remembered", || count_suspects(&[]) > 0);
+    cluster.signal_node("a2", Signal::CONT);
+    let depots = Vec::from_iter((0..32).map(|index| format!("depot{index}/")));
+    let depots = Vec::from_iter(depots.iter().map(String::as_str));
+    wait_until("a2 is used again", || count_suspects(&depots) == 0);
+}
+
+#[test]
 fn unknown_outcome_stays_unknown_until_the_same_version_is_acknowledged() {
     let cluster = DevCluster::start(2, 1);
     fs::write(cluster.get_directory().join("input"), "content").unwrap();

@@ -26,6 +26,11 @@ impl Node {
         self.rpc.get_view().layout.clone()
     }
 
+    /// Returns the nodes of this site that clients should avoid, because they do not answer this node.
+    pub fn list_silent_nodes(&self) -> Vec<Name> {
+        self.rpc.get_view().list_silent_nodes()
+    }
+
     pub fn get_site_name(&self) -> &Name {
         &self.rpc.site_name
     }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use super::encoding::{decode_value, encode_value};
 use super::failure::{Failure, Outcome};
-use super::peer::{Health, Peer, SILENCE_MARGIN};
+use super::peer::{Health, Peer, SILENCE_MARGIN, SUSPICION_GRACE};
 use super::request::{
     CALL_TIMEOUT, Header, PROTOCOL_VERSION, REQUEST_TIMEOUT, Request, RequestKind,
     compute_transfer_timeout,
@@ -34,7 +34,6 @@ use crate::history::History;
 /// A long poll is slow by design, and nobody waits for a transfer of repair, so neither causes a
 /// probe soon.
 const SLOW_CALL_PROBE_DELAY: Duration = Duration::from_millis(2500);
-const SUSPICION_GRACE: Duration = Duration::from_millis(100);
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -284,7 +283,7 @@ impl Rpc {
     }
 
     /// Like `call_peer`, for a caller that has an alternative, though one that costs more than a
-    /// short wait: the call fails soon after `peer` is suspected.
+    /// short wait: the call fails once `peer` has been suspected for `SUSPICION_GRACE`.
     pub(crate) async fn call_unless_silent<R: Request>(
         self: &Arc<Self>,
         view: &Arc<View>,
@@ -428,7 +427,7 @@ impl Rpc {
         peer.wait_until_unhealthy(level, || self.start_probe(peer)).await;
     }
 
-    /// Returns once `peer` is suspected, and has then not replied for `grace`.
+    /// Returns once `peer` is down, or has been suspected for `grace`.
     pub async fn wait_until_silent(self: &Arc<Self>, peer: &Arc<Peer>, grace: Duration) {
         peer.wait_until_silent(grace, || self.start_probe(peer)).await;
     }

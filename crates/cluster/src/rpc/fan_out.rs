@@ -12,15 +12,13 @@ use tokio::time::{Instant, sleep};
 
 use super::call::Rpc;
 use super::failure::{Failure, Outcome};
-use super::peer::{Health, Peer, SILENCE_MARGIN};
+use super::peer::{Health, Peer, SUSPICION_GRACE, WAN_SUSPICION_GRACE};
 use super::request::REQUEST_TIMEOUT;
 use super::view::{Peers, View};
 
-/// The rate at which a fallback holder is assumed to take over a content.
-const GRACE_BYTES_PER_MS: u64 = 100 << 10;
-/// The same for another site. A full link delays probes too, and a snapshot for the fallback holder
-/// would add to its queue.
-const WAN_GRACE_BYTES_PER_MS: u64 = 4_000;
+/// A smaller content costs a fallback holder less than the wait for a suspected holder would.
+const GRACE_BYTES_MIN: u64 = 1 << 20;
+const WAN_GRACE_BYTES_MIN: u64 = 64 << 10;
 
 pub(crate) type Replies<T> = Vec<(Arc<Peer>, T)>;
 
@@ -85,33 +83,31 @@ impl Rpc {
         Err(failure)
     }
 
-    /// Like `try_in_order`, for storing `size` bytes. A fallback holder lacks the bases, so the larger
-    /// the content, the longer a suspected holder is awaited.
+    /// Like `try_in_order`, for storing `size` bytes. A fallback holder lacks the bases, so a
+    /// suspected holder has a grace unless the content is small.
     pub(crate) async fn try_holders<T, F: Future<Output = Outcome<T>>>(
         self: &Arc<Self>,
         peers: Peers,
         size: u64,
         attempt: impl Fn(Arc<Peer>) -> F,
     ) -> Outcome<T> {
-        let is_remote = peers.first().is_some_and(|peer| peer.is_remote);
-        let bytes_per_ms = if is_remote { WAN_GRACE_BYTES_PER_MS } else { GRACE_BYTES_PER_MS };
-        self.try_with_grace(peers, Duration::from_millis(size / bytes_per_ms), attempt).await
+        let grace = match (peers.first().is_some_and(|peer| peer.is_remote), size) {
+            (true, WAN_GRACE_BYTES_MIN..) => WAN_SUSPICION_GRACE,
+            (false, GRACE_BYTES_MIN..) => SUSPICION_GRACE,
+            _ => Duration::ZERO,
+        };
+        self.try_with_grace(peers, grace, attempt).await
     }
 
-    /// Like `try_in_order`, but a suspected peer has `grace` to reply before the next is tried.
+    /// Like `try_in_order`, but the next peer is tried only once a peer has been suspected for
+    /// `grace`. So all callers together wait that long once.
     pub(crate) async fn try_with_grace<T, F: Future<Output = Outcome<T>>>(
         self: &Arc<Self>,
         mut peers: Peers,
         grace: Duration,
         attempt: impl Fn(Arc<Peer>) -> F,
     ) -> Outcome<T> {
-        peers.sort_by_cached_key(|peer| {
-            peer.get_health().max(if grace < SILENCE_MARGIN {
-                Health::Healthy
-            } else {
-                Health::Suspect
-            })
-        });
+        peers.sort_by_cached_key(|peer| peer.is_silent_for(grace).then(|| peer.get_health()));
         let (transfer_lock, attempt) = (&ProgressLock::default(), &attempt);
         let (mut attempts, mut failure) = (FuturesUnordered::new(), Failure::Absent);
         for index in 0..=peers.len() {

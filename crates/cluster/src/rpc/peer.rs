@@ -11,7 +11,7 @@ use deltastore_runtime::watch;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::failure::{Failure, Outcome};
 
@@ -21,6 +21,10 @@ pub(super) const SILENCE_MARGIN: Duration = Duration::from_millis(20);
 /// slowed it. So each such reply doubles its margin up to this, which halves again over time.
 const SILENCE_MARGIN_MAX: Duration = Duration::from_millis(640);
 const SILENCE_MARGIN_HALF_LIFE: Duration = Duration::from_secs(4);
+/// How long a suspected peer is awaited by a caller whose alternative costs more than a short wait.
+pub(super) const SUSPICION_GRACE: Duration = Duration::from_millis(100);
+/// The same for a holder at another site. A full link delays probes too, but signals progress.
+pub(super) const WAN_SUSPICION_GRACE: Duration = PROGRESS_INTERVAL.saturating_mul(2);
 /// The sum of unanswered probes' timeouts at which a peer is down.
 const DOWN_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(1);
@@ -47,6 +51,8 @@ pub(crate) struct Peer {
     pub is_self: bool,
 
     health: watch::Sender<Health>,
+    /// When the peer last ceased to be healthy. Every caller's grace counts from then.
+    suspicion_time: Mutex<Instant>,
     reply_count: AtomicU64,
     round_trip_us: AtomicU64,
     /// The silence margin after the last false suspicion, and the time of that suspicion.
@@ -73,6 +79,7 @@ impl Peer {
             is_self,
 
             health: watch::Sender::new(Health::Healthy),
+            suspicion_time: Mutex::new(Instant::now()),
             reply_count: AtomicU64::new(0),
             round_trip_us: AtomicU64::new(round_trip_us),
             raised_margin: Mutex::new(None),
@@ -94,10 +101,29 @@ impl Peer {
     }
 
     fn set_health(&self, health: Health) {
-        if self.get_health() != health {
+        let previous = self.get_health();
+        if previous != health {
             tracing::debug!(peer = %self.name, ?health, "peer health changed");
+            if previous == Health::Healthy {
+                *self.suspicion_time.lock() = Instant::now();
+            }
             self.health.send_replace(health);
         }
+    }
+
+    /// Returns whether this peer is down, or has been suspected for `grace`. Any reply or progress
+    /// ends a suspicion.
+    pub(super) fn is_silent_for(&self, grace: Duration) -> bool {
+        match self.get_health() {
+            Health::Healthy => false,
+            Health::Suspect => self.suspicion_time.lock().elapsed() >= grace,
+            Health::Down => true,
+        }
+    }
+
+    /// Returns whether other nodes act in place of this peer.
+    pub fn is_silent(&self) -> bool {
+        self.is_silent_for(if self.is_remote { WAN_SUSPICION_GRACE } else { SUSPICION_GRACE })
     }
 
     /// Any reply bounds the round trip from above, so the estimate falls at once and rises slowly.
@@ -199,16 +225,15 @@ impl Peer {
         }
     }
 
-    /// Returns once this peer is suspected, and has then not replied for `grace`.
+    /// Returns once this peer `is_silent_for(grace)`.
     pub(super) async fn wait_until_silent(&self, grace: Duration, start_probe: impl Fn()) {
         loop {
             self.wait_until_unhealthy(Health::Suspect, &start_probe).await;
-            if grace.is_zero() {
-                return;
+            if !self.is_silent_for(grace) {
+                let end_time = *self.suspicion_time.lock() + grace;
+                sleep_until(end_time).await;
             }
-            let reply_count = self.reply_count.load(Ordering::Relaxed);
-            sleep(grace).await;
-            if self.reply_count.load(Ordering::Relaxed) == reply_count {
+            if self.is_silent_for(grace) {
                 return;
             }
         }
@@ -281,8 +306,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn false_suspicions_raise_the_margin_and_time_lowers_it() {
+    fn create_peer() -> Arc<Peer> {
         let entry = NodeEntry {
             name: "a2".into(),
             peer_address: String::new(),
@@ -291,7 +315,29 @@ mod tests {
             holds_catalog: true,
             state: NodeState::Active,
         };
-        let peer = Peer::new(&entry, false, false);
+        Peer::new(&entry, false, false)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn callers_share_one_grace_which_progress_restarts() {
+        let peer = create_peer();
+        let measure_wait_ms = async || {
+            let start_time = Instant::now();
+            peer.wait_until_silent(SUSPICION_GRACE, || peer.set_health(Health::Suspect)).await;
+            start_time.elapsed().as_millis()
+        };
+        peer.set_health(Health::Suspect);
+        sleep(Duration::from_millis(30)).await;
+        assert!(!peer.is_silent());
+        assert_eq!([measure_wait_ms().await, measure_wait_ms().await], [70, 0]);
+        peer.record_progress();
+        assert!(!peer.is_silent());
+        assert!(measure_wait_ms().await >= (SILENCE_MARGIN_MAX + SUSPICION_GRACE).as_millis());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn false_suspicions_raise_the_margin_and_time_lowers_it() {
+        let peer = create_peer();
         let reply_as = |health| {
             peer.set_health(health);
             peer.record_reply(Duration::from_millis(1));

@@ -24,6 +24,8 @@ pub(crate) struct View {
     pub admission_epoch: u64,
     site_index: usize,
     peers: BTreeMap<Name, Arc<Peer>>,
+    /// `get_site_peers` of this site.
+    local_peers: Peers,
 }
 
 impl View {
@@ -45,7 +47,9 @@ impl View {
             }
         }
         let admission_epoch = layout.epoch;
-        let mut view = Self { layout, name: name.clone(), admission_epoch, site_index, peers };
+        let (name, local_peers) = (name.clone(), Vec::new());
+        let mut view = Self { layout, name, admission_epoch, site_index, peers, local_peers };
+        view.local_peers = view.get_site_peers(view.get_site());
         if let Some(previous) = previous
             && previous.get_site().state != SiteState::Lost
             && !previous.is_replaced_in(&view.layout)
@@ -131,6 +135,14 @@ impl View {
         nodes.map(|node| self.get_peer(node)).collect()
     }
 
+    /// Returns the silent nodes of this site, unless they are its majority: then this node is more
+    /// likely to be cut off.
+    pub fn list_silent_nodes(&self) -> Vec<Name> {
+        let peers = self.local_peers.iter().filter(|peer| peer.is_silent());
+        let names = Vec::from_iter(peers.map(|peer| peer.name.clone()));
+        if 2 * names.len() <= self.local_peers.len() { names } else { Vec::new() }
+    }
+
     /// Returns the nodes of the other active sites that were not removed as dead.
     pub fn get_remote_peers(&self) -> Peers {
         self.get_other_active_sites().flat_map(|site| self.get_site_peers(site)).collect()
@@ -182,13 +194,13 @@ impl View {
         holders.map(|node| self.get_peer(node)).collect()
     }
 
-    /// Returns the first holder of `key` at `site` that is not down.
+    /// Returns the first holder of `key` at `site` that is not silent.
     pub fn find_acting_holder(&self, site: &Site, key: StorageKey) -> Option<Arc<Peer>> {
-        self.get_holders(site, key).into_iter().find(|peer| peer.get_health() != Health::Down)
+        self.get_holders(site, key).into_iter().find(|peer| !peer.is_silent())
     }
 
     pub fn is_owner_down(&self, key: StorageKey) -> bool {
-        self.get_peer(self.get_site().get_owner(key)).get_health() == Health::Down
+        self.get_peer(self.get_site().get_owner(key)).is_silent()
     }
 
     /// Returns the nodes that may hold content of `key`, the likeliest and nearest first. With
