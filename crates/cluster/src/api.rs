@@ -79,16 +79,18 @@ pub struct StageRequest {
     pub upload: Upload,
 }
 
-/// Proof that this site holds a content. It must be authenticated when it passes through a client.
+/// Proof that a content is stored. It must be authenticated when it passes through a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagedContent {
     pub(crate) name: ContentName,
-    pub(crate) receipt: Receipt,
+    /// That of the local holder, or else `forwarded_receipts` has those of two other sites.
+    pub(crate) receipt: Option<Receipt>,
+    pub(crate) forwarded_receipts: Vec<Receipt>,
     pub(crate) copied_from: Option<CopySource>,
     /// Whether the storage key is that of a `StorageBase`.
     pub(crate) has_base: bool,
     /// The encoding that is being pushed to the other sites.
-    pub(crate) transfer: Option<Transfer>,
+    pub(crate) transfer: Option<Box<Transfer>>,
 }
 
 impl StagedContent {

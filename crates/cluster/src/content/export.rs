@@ -148,7 +148,7 @@ impl Exporter {
         Ok(Transfer { base: encoded.base, payload, is_unverified: false, confirmation: None })
     }
 
-    /// Keeps a client's delta whose base this node lacks, for the other sites, which have it.
+    /// Keeps a client's delta whose base this node lacks, for the owner and the other sites, which have it.
     /// A long plain one may be of a compressed file, for which a token signature does better.
     pub(crate) fn keep_client_delta(&self, id: ContentId, delta: Encoded) {
         let is_useful = |encoding: Encoding| {
@@ -182,23 +182,26 @@ impl Exporter {
         let (key, hash) = item.name.get_id();
         let may_rebuild = |store: &ContentStore| store.may_rebuild(key, hash);
         if !self.store.access_content((key, hash), may_rebuild).unwrap_or(false) {
-            return Err(Failure::Absent);
+            return self.export_client_delta(item).unwrap_or(Err(Failure::Absent));
         }
         if !item.accepts_snapshot
             && !item.bases.iter().any(|&base| self.holder.has_content((key, base)))
         {
-            let has_base =
-                |delta: &Encoded| delta.base.is_some_and(|base| item.bases.contains(&base));
-            let delta = self.store.get_cache().get_item(((key, hash), CacheItem::ClientDelta));
-            let delta = delta.filter(has_base);
-            let transfer =
-                self.publish_encoding((key, hash), delta.ok_or(Failure::MissingBase)?)?;
-            return Ok(Transfer { is_unverified: true, ..transfer });
+            return self.export_client_delta(item).unwrap_or(Err(Failure::MissingBase));
         }
         self.publish_encoding(
             (key, hash),
             self.store.access_content((key, hash), |store| store.export(key, hash, &item.bases))?,
         )
+    }
+
+    /// Returns `None` unless `keep_client_delta` has a delta against one of the item's bases.
+    fn export_client_delta(&self, item: &ExportItem) -> Option<Outcome<Transfer>> {
+        let id = item.name.get_id();
+        let delta: Encoded = self.store.get_cache().get_item((id, CacheItem::ClientDelta))?;
+        item.bases
+            .contains(&delta.base?)
+            .then(|| Ok(Transfer { is_unverified: true, ..self.publish_encoding(id, delta)? }))
     }
 
     pub(crate) async fn export_from(

@@ -223,7 +223,9 @@ impl Holder {
     pub(crate) fn preload_version(&self, version: &Version, user: &str) {
         let (view, Entry { storage_key, content, .. }) = (&self.rpc.get_view(), &version.entry);
         let (key, Some(base)) = (*storage_key, *content) else { return };
-        let other_sites = view.get_other_active_sites().map(|site| (site, BaseUse::Checksum));
+        // Without the local owner, the other sites will rebuild the edit.
+        let remote_use = if view.is_owner_down(key) { BaseUse::Rebuild } else { BaseUse::Checksum };
+        let other_sites = view.get_other_active_sites().map(|site| (site, remote_use));
         for (site, base_use) in other_sites.chain([(view.get_site(), BaseUse::Rebuild)]) {
             let request = PreloadBase { key, base, base_use, user: Some(user.into()) };
             self.request_preload(view, site, request);

@@ -10,6 +10,7 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
 
 use super::coordinator::{HeldContent, SaveCoordinator};
+use super::forwarding::find_site_receipt;
 use super::participant::{CommitAtSite, Replicate, WINDOW_KIB, collect_distinct};
 use crate::content::{BULK_BYTES_MIN, ExportItem, Payload, PayloadLease, Transfer};
 use crate::rpc::{Failure, Outcome, Peer, View};
@@ -23,7 +24,7 @@ const DELIVERY_OVERHEAD_BYTES: u64 = 8 << 10;
 /// The contents of one change that are in flight to one site.
 const WINDOW_LENGTH: usize = 2048;
 
-/// Each stage of a delivery takes a round trip. Beyond them, a delta may arrive before its base, and
+/// Each stage that precedes the record takes a round trip. Beyond them, a delta may arrive before its base, and
 /// its receiver asks for another form.
 const STAGE_COUNT_MAX: usize = 16;
 
@@ -76,6 +77,15 @@ fn plan_stages(contents: &[HeldContent]) -> Vec<Vec<usize>> {
     stages
 }
 
+/// Returns about the most bytes that `held` adds to the message of its record.
+fn get_inline_bytes_bound(held: &HeldContent) -> u64 {
+    match &held.transfer {
+        Some((transfer, _)) => transfer.payload.get_inline_bytes(),
+        None if held.is_copy => 0,
+        None => held.name.content.size,
+    }
+}
+
 impl SaveCoordinator {
     /// Returns the receipts of `site_name` once it has synced the contents and committed the record.
     /// That takes one round trip, unless some contents must precede the record.
@@ -86,7 +96,9 @@ impl SaveCoordinator {
     ) -> Outcome<Vec<Receipt>> {
         let Delivery { view, record, contents, tracker, .. } = &delivery;
         let site = view.layout.find_site(&site_name).ok_or(Failure::Absent)?;
-        if let [held] = &contents[..] {
+        if let [held] = &contents[..]
+            && held.forwarded_receipts.is_empty()
+        {
             let (request, _lease) =
                 self.create_request(&delivery, held, Some(record.clone())).await;
             let replicate = |peer: Arc<Peer>| {
@@ -125,6 +137,9 @@ impl SaveCoordinator {
                     .fetch_update(Ordering::SeqCst, Ordering::SeqCst, add_request)
                     .is_ok()
         };
+        // A base may wait for the record only if all of its dependants do.
+        let inline_bytes_bound: u64 = contents.iter().map(get_inline_bytes_bound).sum();
+        let are_bases_inline = inline_bytes_bound <= self.inline_bytes_max as u64;
         let deliver = |index: usize, is_base: bool| {
             let (held, window, reserve_space) = (&contents[index], &window, &reserve_space);
             async move {
@@ -132,7 +147,7 @@ impl SaveCoordinator {
                     (held.name.content.size >> 10).min(u64::from(WINDOW_KIB / 16)) as u32;
                 let _permit = window.acquire_many(size_kib).await;
                 let (request, _lease) = self.create_request(delivery, held, None).await;
-                if !is_base && reserve_space(&request) {
+                if (!is_base || are_bases_inline) && reserve_space(&request) {
                     return Outcome::Ok(Either::Left(request));
                 }
                 let receipt = request.send_to_site(&self.rpc, view, site).await?;
@@ -143,25 +158,34 @@ impl SaveCoordinator {
         if contents.len() > WINDOW_LENGTH {
             receipts = self.acknowledge_copies(view, site, contents.iter().collect()).await;
         }
+        let mut origin_receipts = Vec::new();
+        for held in contents.iter() {
+            let own = find_site_receipt(view, held, &site.name);
+            receipts.extend(own.map(|receipt| (held.name.get_id(), receipt.clone())));
+            let others = held.receipt.iter().chain(&held.forwarded_receipts);
+            origin_receipts.extend(others.filter(|&receipt| Some(receipt) != own));
+        }
         let mut stages = plan_stages(contents);
         for indexes in &mut stages {
             indexes.retain(|&index| !receipts.contains_key(&contents[index].name.get_id()));
         }
         let mut commit = CommitAtSite {
             record: record.clone(),
-            contents: Vec::new(),
+            stages: Vec::new(),
             receipts: receipts.into_iter().map(|(id, receipt)| (receipt, id)).collect(),
-            origin_receipts: collect_distinct(contents.iter().flat_map(|held| &held.receipt)),
+            origin_receipts: collect_distinct(origin_receipts.into_iter()),
         };
         for (height, indexes) in stages.into_iter().enumerate().rev() {
             let deliveries = stream::iter(indexes).map(|index| deliver(index, height > 0));
             let mut results = deliveries.buffer_unordered(WINDOW_LENGTH);
+            let mut stage = Vec::new();
             while let Some(result) = results.try_next().await? {
                 match result {
-                    Either::Left(request) => commit.contents.push(request),
+                    Either::Left(request) => stage.push(request),
                     Either::Right(receipt) => commit.receipts.push(receipt),
                 }
             }
+            commit.stages.extend((!stage.is_empty()).then_some(stage));
         }
         Ok(commit)
     }
@@ -185,14 +209,7 @@ impl SaveCoordinator {
         };
         let HeldContent { partition, name, .. } = *held;
         (
-            Replicate {
-                partition,
-                name,
-                source: held.receipt.clone(),
-                transfer,
-                record,
-                is_optional,
-            },
+            Replicate { partition, name, source: held.get_source(), transfer, record, is_optional },
             lease,
         )
     }
@@ -216,7 +233,7 @@ impl SaveCoordinator {
     pub(super) fn continue_deliveries(
         &self,
         delivery: &Delivery,
-        remaining: impl Stream<Item = Outcome<Vec<Receipt>>> + Send + 'static,
+        remaining: impl Stream + Send + 'static,
     ) {
         let transfers = delivery.contents.iter().filter_map(|held| held.transfer.as_ref());
         let payload_bytes: u64 =

@@ -4,6 +4,7 @@
 mod coordinator;
 mod copies;
 mod delivery;
+mod forwarding;
 mod id_secret;
 mod participant;
 mod prepare;

@@ -31,7 +31,7 @@ pub(super) const WINDOW_KIB: u32 = 64 << 10;
 const INCOMING_COUNT_MAX: u64 = 16_384;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Stores a user's upload at a local holder.
+/// Stores a user's upload at a holder. The reply is `None` if that declines it.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StoreContent {
     pub partition: Partition,
@@ -44,8 +44,10 @@ pub(crate) struct StoreContent {
     /// `Some(base)` if the payload is an encoding.
     pub encoding_base: Option<Option<ContentHash>>,
     pub returns_transfer: bool,
-    /// See `Upload`.
-    pub can_resend: bool,
+    /// Whether the holder may decline a delta whose base would have to cross the WAN, or is unreachable.
+    pub may_decline: bool,
+    /// Whether the holder is at another site than the user, and so passes nothing on.
+    pub is_forwarded: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,7 +61,7 @@ pub(crate) struct StoredContent {
 
 impl Request for StoreContent {
     type Handler = SaveParticipant;
-    type Reply = StoredContent;
+    type Reply = Option<StoredContent>;
 
     fn is_bulk(&self) -> bool {
         self.payload.get_inline_bytes() >= BULK_BYTES_MIN
@@ -73,8 +75,8 @@ impl Request for StoreContent {
         self,
         participant: &Arc<SaveParticipant>,
         view: &Arc<View>,
-    ) -> Outcome<StoredContent> {
-        let Self { key, parent, expected_hash, size, .. } = self;
+    ) -> Outcome<Self::Reply> {
+        let Self { key, parent, expected_hash, .. } = self;
         participant.check_site_contact(view, self.partition, self.returns_transfer).await?;
         let start = participant.holder.begin_acknowledgement()?;
         if let Some(received) =
@@ -82,12 +84,12 @@ impl Request for StoreContent {
             && let Some(upload) = self.convert_push(received)
         {
             match Box::pin(self.store_upload(participant, view, start, upload)).await {
-                Ok(stored) => return Ok(stored),
+                Ok(stored) => return Ok(Some(stored)),
                 Err(failure) => tracing::debug!(%failure, "a pushed upload was not stored"),
             }
         }
         participant.executor.admit_step(SaveStep::Insert, self.get_job_bytes())?;
-        if let Some(parent) = parent {
+        if let Some(parent) = parent.filter(|_| !self.is_forwarded) {
             let is_delta = self.encoding_base.flatten().is_some();
             let base_use = if is_delta { BaseUse::Checksum } else { BaseUse::Rebuild };
             participant.holder.request_preloads(view, key, parent, base_use);
@@ -105,18 +107,17 @@ impl Request for StoreContent {
         };
         match (self.store_upload(participant, view, start, create_upload()).await, parent) {
             (Err(Failure::MissingBase), Some(content)) => {
-                let resendable = match (self.can_resend, expected_hash, &input) {
-                    (true, Some(hash), ContentInput::Encoded(delta)) => {
-                        let content = Content { hash, size };
-                        Some((ContentName { key, content, parent: delta.base }, delta))
+                if !Box::pin(self.obtain_base(participant, view, content)).await? {
+                    if let (Some(hash), ContentInput::Encoded(delta)) = (expected_hash, &input) {
+                        participant.exporter.keep_client_delta((key, hash), delta.clone());
                     }
-                    _ => None,
-                };
-                let base = ContentName { key, content, parent: None };
-                Box::pin(participant.obtain_base(view, base, resendable)).await?;
-                Box::pin(self.store_upload(participant, view, start, create_upload())).await
+                    return Ok(None);
+                }
+                Box::pin(self.store_upload(participant, view, start, create_upload()))
+                    .await
+                    .map(Some)
             }
-            (outcome, _) => outcome,
+            (outcome, _) => outcome.map(Some),
         }
     }
 }
@@ -133,6 +134,28 @@ struct LocalUpload {
 impl StoreContent {
     fn get_job_bytes(&self) -> u64 {
         self.size.max(self.parent.map_or(0, |parent| parent.size))
+    }
+
+    /// Makes this node hold `base`, or returns false to decline the upload.
+    async fn obtain_base(
+        &self,
+        participant: &SaveParticipant,
+        view: &Arc<View>,
+        base: Content,
+    ) -> Outcome<bool> {
+        let name = ContentName { key: self.key, content: base, parent: None };
+        let edit = ContentName {
+            content: Content { size: self.size, ..base },
+            parent: Some(base.hash),
+            ..name
+        };
+        if self.may_decline && participant.fallback.needs_remote_snapshot(view, edit).await {
+            return Ok(false);
+        }
+        match participant.fetcher.obtain_content(name, None, None).await {
+            Err(Failure::Absent) if self.may_decline => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
     }
 
     /// Returns `None` if the push was planned for another save, or has encoded other bytes.
@@ -154,8 +177,14 @@ impl StoreContent {
         upload: LocalUpload,
     ) -> Outcome<StoredContent> {
         let (key, parent, view) = (self.key, self.parent.map(|parent| parent.hash), view.clone());
+        // The other contents of its change may take all space in the message of the record.
+        let pushed_bytes_min = match (self.is_forwarded, self.returns_transfer) {
+            (true, _) => u64::MAX,
+            (false, true) => participant.inline_bytes_max as u64 + 1,
+            (false, false) => BULK_BYTES_MIN.min(participant.inline_bytes_max as u64 + 1),
+        };
         let insert = move |participant: &SaveParticipant| {
-            participant.insert_and_push(&view, key, parent, upload)
+            participant.insert_and_push(&view, key, parent, upload, pushed_bytes_min)
         };
         let (inserted, pushed) =
             participant.executor.run_queued_job(participant, self.get_job_bytes(), insert).await?;
@@ -250,12 +279,13 @@ impl Request for Replicate {
     }
 }
 
-/// Passes `contents` to their holders at the receiver's site, commits a change there, and then
+/// Passes the contents of `stages` to their holders at the receiver's site, commits a change there, and then
 /// confirms the receipts of all its contents, which it returns.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CommitAtSite {
     pub(super) record: ChangeRecord,
-    pub(super) contents: Vec<Replicate>,
+    /// In groups, of which each has the bases of later ones.
+    pub(super) stages: Vec<Vec<Replicate>>,
     /// Those of the contents that were delivered earlier.
     pub(super) receipts: Vec<(Receipt, ContentId)>,
     pub(super) origin_receipts: Vec<Receipt>,
@@ -275,13 +305,13 @@ impl Request for CommitAtSite {
     const IS_EPOCH_BOUND: bool = true;
 
     fn is_bulk(&self) -> bool {
-        let inline_bytes: u64 = self.contents.iter().map(Replicate::get_inline_bytes).sum();
+        let inline_bytes: u64 = self.stages.iter().flatten().map(Replicate::get_inline_bytes).sum();
         compute_record_bytes(&self.record) >= BULK_BYTES_MIN
             || inline_bytes > INTERACTIVE_SAVE_BYTES_MAX
     }
 
     fn get_work_bytes(&self) -> u64 {
-        let sizes = self.contents.iter().map(|request| request.name.content.size);
+        let sizes = self.stages.iter().flatten().map(|request| request.name.content.size);
         sizes.fold(compute_record_bytes(&self.record), u64::saturating_add)
     }
 
@@ -290,7 +320,7 @@ impl Request for CommitAtSite {
         participant: &Arc<SaveParticipant>,
         view: &Arc<View>,
     ) -> Outcome<Vec<Receipt>> {
-        let Self { record, contents, mut receipts, origin_receipts } = self;
+        let Self { record, stages, mut receipts, origin_receipts } = self;
         let forward = |request: Replicate| async move {
             match request.send_to_site(&participant.rpc, view, view.get_site()).await {
                 Ok(receipt) => Ok((receipt, request.name.get_id())),
@@ -299,11 +329,13 @@ impl Request for CommitAtSite {
                 Err(failure) => Err(Failure::NoReply(failure.to_string())),
             }
         };
-        if let Some(first) = contents.first() {
+        if let Some(first) = stages.iter().flatten().next() {
             // A node that is cut from its site would become the fallback holder of every content.
             participant.check_site_contact(view, first.partition, true).await?;
+        }
+        for stage in stages {
             // One failure does not cancel the others, whose deltas would cross the WAN again.
-            for outcome in join_all(contents.into_iter().map(forward)).await {
+            for outcome in join_all(stage.into_iter().map(forward)).await {
                 receipts.push(outcome?);
             }
         }
@@ -369,29 +401,6 @@ impl SaveParticipant {
         Ok(())
     }
 
-    /// Makes this node hold `base`. If the upload is `resendable`, refuses its delta where `base` would
-    /// have to cross the WAN, or where no reachable node has it. The client then sends the whole content
-    /// over the LAN, and the other sites get that delta.
-    async fn obtain_base(
-        &self,
-        view: &Arc<View>,
-        base: ContentName,
-        resendable: Option<(ContentName, &Encoded)>,
-    ) -> Outcome<()> {
-        let obtain = self.fetcher.obtain_content(base, None, None);
-        let Some((name, delta)) = resendable else { return obtain.await };
-        if !self.fallback.needs_remote_snapshot(view, name).await {
-            match obtain.await {
-                Err(Failure::Absent) => {}
-                outcome => return outcome,
-            }
-        }
-        self.exporter.keep_client_delta(name.get_id(), delta.clone());
-        let message =
-            "no reachable node of this site holds the base of this delta; send the whole content";
-        Err(deltastore_model::ErrorCode::InvalidRequest.with_message(message).into())
-    }
-
     /// Commits `record` at this site, and then confirms `receipts`.
     async fn commit_at_site(
         &self,
@@ -435,7 +444,7 @@ impl SaveParticipant {
             || parent.is_none_or(|parent| self.holder.has_content((key, parent)))
     }
 
-    /// Inserts a content. The encoding of a large one is pushed to the other sites while it is
+    /// Inserts a content. From `pushed_bytes_min` on, its encoding is pushed to the other sites while it is
     /// refined and before it is verified here. They verify it at the same time, unless it is the client's
     /// own delta: then the push ends with this node's confirmation.
     fn insert_and_push(
@@ -444,14 +453,14 @@ impl SaveParticipant {
         key: StorageKey,
         parent: Option<ContentHash>,
         upload: LocalUpload,
+        pushed_bytes_min: u64,
     ) -> Outcome<(Inserted, Option<(Transfer, PayloadLease)>)> {
         let LocalUpload { input, hash, is_final, forwarded } = upload;
         let (size, pushed) = (input.get_size().unwrap_or(0), Cell::new(None));
         let (forwarded, refined) = (Cell::new(forwarded), RefCell::new(None));
         let unconfirmed = Cell::<Option<OfferedEncoding>>::new(None);
         // The other sites probably hold a content that this node holds.
-        let is_pushed =
-            |hash| size > self.inline_bytes_max as u64 && !self.holder.has_content((key, hash));
+        let is_pushed = |hash| size >= pushed_bytes_min && !self.holder.has_content((key, hash));
         let offer = |inserted @ Inserted { content, transfer, .. }: &Inserted,
                      expects_confirmation| {
             // An earlier attempt may have announced another result.

@@ -23,10 +23,11 @@ use crate::api::{
     EntryRequest, EntrySource, SaveOutcome, StageRequest, StagedContent, StorageBase, Upload,
     UploadPlan,
 };
-use crate::content::{ContentName, PushPlan, PushedUpload, Transfer, UploadStream};
+use crate::content::{ContentName, PushPlan, PushedUpload, UploadStream};
 use crate::replication::ENTRY_WORK_BYTES;
-use crate::rpc::{REQUEST_TIMEOUT, compute_transfer_timeout, retry_until};
-use crate::terms::Receipt;
+use crate::rpc::{
+    Failure, Outcome, REQUEST_TIMEOUT, compute_transfer_timeout, retry_until, run_until,
+};
 
 /// Uploads of one request that are stored at a time. They share syncs.
 const STORE_CONCURRENCY: usize = 256;
@@ -323,9 +324,8 @@ impl SaveCoordinator {
                 check_local_quorum(&coordinator.rpc.get_view(), lineage.partition)?;
                 let (copied_from, has_base) =
                     (request.upload.copied_from.clone(), request.base.is_some());
-                let (name, StoredContent { receipt, transfer, .. }) =
-                    coordinator.store_upload(request.upload, lineage, false, start_time).await?;
-                Ok(StagedContent { name, receipt, copied_from, has_base, transfer })
+                let stored = coordinator.store_upload(request.upload, lineage, false, start_time);
+                Ok(StagedContent { copied_from, has_base, ..stored.await? })
             })
         };
         stream::iter(requests.into_iter().zip(lineages).enumerate())
@@ -402,19 +402,18 @@ impl SaveCoordinator {
                 partition,
                 name: ContentName { key, content, parent: None },
                 receipt: None,
+                forwarded_receipts: Vec::new(),
                 is_copy: true,
                 is_staged: matches!(source, EntrySource::Base(_)),
                 transfer: None,
             }),
             EntrySource::Upload(upload) => {
-                let (name, stored) =
+                let stored =
                     self.store_upload(upload, lineage, returns_transfer, start_time).await?;
-                Some(self.lease_content(partition, name, stored.receipt, stored.transfer, false))
+                Some(self.lease_content(partition, stored, false))
             }
-            EntrySource::Staged(StagedContent { name, receipt, transfer, .. })
-                if name.key == key =>
-            {
-                Some(self.lease_content(partition, name, receipt, transfer, true))
+            EntrySource::Staged(staged) if staged.name.key == key => {
+                Some(self.lease_content(partition, staged, true))
             }
             EntrySource::Staged(staged) => {
                 let hash = staged.name.content.hash;
@@ -428,26 +427,32 @@ impl SaveCoordinator {
     fn lease_content(
         self: &Arc<Self>,
         partition: Partition,
-        name: ContentName,
-        receipt: Receipt,
-        transfer: Option<Transfer>,
+        StagedContent { name, receipt, forwarded_receipts, transfer, .. }: StagedContent,
         is_staged: bool,
     ) -> HeldContent {
         let transfer = transfer.map(|transfer| {
             let lease = Arc::new(self.payloads.lease_payload(&transfer.payload));
-            (transfer, lease)
+            (*transfer, lease)
         });
-        HeldContent { partition, name, receipt: Some(receipt), is_copy: false, is_staged, transfer }
+        HeldContent {
+            partition,
+            name,
+            receipt,
+            forwarded_receipts,
+            is_copy: false,
+            is_staged,
+            transfer,
+        }
     }
 
-    /// Stores `upload` at the first local holder that can take it.
+    /// Stores `upload` at the first local holder that can take it, or else forwards it.
     async fn store_upload(
         self: &Arc<Self>,
         upload: Upload,
         lineage: Lineage,
         returns_transfer: bool,
         start_time: Instant,
-    ) -> Result<(ContentName, StoredContent)> {
+    ) -> Result<StagedContent> {
         let Lineage { partition, key, base } = lineage;
         let parent = base.filter(|base| !self.purged.contains((key, base.hash)));
         let size =
@@ -476,7 +481,7 @@ impl SaveCoordinator {
         let (payload, _lease) = match upload.stream.and_then(|stream| stream.finish_upload(&blob)) {
             Some(pushed) => pushed,
             None => {
-                let payload = self.payloads.publish_blob(blob)?;
+                let payload = self.payloads.publish_blob(blob.clone())?;
                 (payload.clone(), self.payloads.lease_payload(&payload))
             }
         };
@@ -490,18 +495,46 @@ impl SaveCoordinator {
             payload,
             encoding_base,
             returns_transfer,
-            can_resend: upload.can_resend,
+            may_decline: true,
+            is_forwarded: false,
         };
+        let deadline = compute_deadline(start_time, work_bytes);
+        let create_staged = |content, receipt, forwarded_receipts, transfer| {
+            let name = ContentName { key, content, parent: parent_hash };
+            let (copied_from, has_base) = (None, false);
+            StagedContent { name, receipt, forwarded_receipts, copied_from, has_base, transfer }
+        };
+        let mut stored = self.store_locally(&request, deadline).await?;
+        if stored.is_none() {
+            match run_until(deadline, Box::pin(self.forward_delta(&request, blob))).await {
+                Ok((content, receipts)) => return Ok(create_staged(content, None, receipts, None)),
+                Err(failure) => tracing::debug!(%failure, "a delta was not forwarded"),
+            }
+            // The whole content crosses only the LAN, and the other sites then get this delta.
+            if upload.can_resend && expected_hash.is_some() {
+                let message = "no reachable node of this site holds the base of this delta; send the whole content";
+                return refuse(message.into());
+            }
+            let request = StoreContent { may_decline: false, ..request };
+            stored = Box::pin(self.store_locally(&request, deadline)).await?;
+        }
+        let StoredContent { content, receipt, transfer } = stored.ok_or(Failure::Absent)?;
+        Ok(create_staged(content, Some(receipt), Vec::new(), transfer.map(Box::new)))
+    }
+
+    async fn store_locally(
+        &self,
+        request: &StoreContent,
+        deadline: Instant,
+    ) -> Outcome<Option<StoredContent>> {
         let store = |_| {
-            let (view, request) = (self.rpc.get_view(), &request);
-            let holders = view.get_holders(view.get_site(), key);
-            self.rpc.try_holders(holders, size, move |peer| {
+            let view = self.rpc.get_view();
+            let holders = view.get_holders(view.get_site(), request.key);
+            self.rpc.try_holders(holders, request.size, move |peer| {
                 self.rpc.call_peer(&view, &peer, request.clone())
             })
         };
-
-        let stored = retry_until(compute_deadline(start_time, work_bytes), store).await?;
-        Ok((ContentName { key, content: stored.content, parent: parent_hash }, stored))
+        retry_until(deadline, store).await
     }
 }
 

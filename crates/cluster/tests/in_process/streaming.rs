@@ -277,12 +277,12 @@ async fn short_delta_of_a_large_content_is_pushed_and_stored_only_with_its_true_
 #[tokio::test(start_paused = true)]
 async fn change_of_several_files_takes_one_round_trip_if_it_fits_a_message() {
     const ROUND_TRIP: Duration = Duration::from_millis(80);
-    for (size, round_trip_count) in [(1000, 1), (300 << 10, 2)] {
+    for (size, round_trip_count) in [(1000, 1), (250 << 10, 2), (300 << 10, 1)] {
         let (setup, content) = (Setup::start().await, generate_content(1));
         let kinds = [READ_PAYLOAD_KIND, REPLICATE_KIND, COMMIT_AT_SITE_KIND];
         setup.fixture.wan_delays.lock().extend(kinds.map(|kind| (kind, ROUND_TRIP)));
         let create_request = |index: usize| {
-            // A pushed content takes no space in the message.
+            // A content of 256 KiB or more is pushed, and takes no space in the message.
             let range = if index == 0 { 0..SIZE } else { index * size..(index + 1) * size };
             let input = ContentInput::Raw(content.slice(range).into());
             EntryRequest {

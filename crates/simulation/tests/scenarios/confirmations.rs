@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use deltastore_delta::{EncodeOptions, encode_delta};
 use deltastore_model::{ContentHash, ErrorCode, Version};
 use deltastore_simulation::random::{draw_bytes, draw_item};
 use deltastore_simulation::request_kind::{EXPORT_CONTENTS, GET_REBUILD_STATES};
-use deltastore_simulation::{Intent, IntentEntry, IntentOptions, World};
+use deltastore_simulation::{Intent, World};
 
 use crate::support::*;
 
@@ -36,12 +35,6 @@ async fn restart_nodes(world: &World, sites: &[&str]) {
         machine.switch_on();
     }
     world.wait_until_settled().await;
-}
-
-fn compute_delta(base: &[u8], target: &[u8]) -> Vec<u8> {
-    let mut delta = Vec::new();
-    encode_delta(&base, &target, &EncodeOptions::default(), &mut delta).unwrap();
-    delta
 }
 
 fn compute_hash(bytes: &[u8]) -> Vec<u8> {
@@ -81,10 +74,7 @@ impl Edit {
     }
 
     fn create_intent(&self, world: &World, delta: &[u8]) -> Arc<Intent> {
-        let (parents, content) = (vec![self.parent.id], Some(self.content.clone().into()));
-        let entry = IntentEntry { path: get_path(), parents, content, copied_from: None };
-        let options = IntentOptions { delta: Some(delta.to_vec().into()), ..Default::default() };
-        world.create_intent_with(vec![entry], options)
+        create_delta_intent(world, &self.parent, &self.content, delta)
     }
 
     async fn save(&self, world: &World) -> Version {

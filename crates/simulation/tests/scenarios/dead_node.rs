@@ -1,8 +1,9 @@
 //! Saves and reads of a large file while its owner at site a is down.
 
 use deltastore_model::Version;
-use deltastore_simulation::World;
 use deltastore_simulation::random::{draw_bytes, draw_in};
+use deltastore_simulation::request_kind::{ANNOUNCE_TERM, COMMIT_AT_SITE, EXPORT_CONTENTS};
+use deltastore_simulation::{Envelope, World, get_elapsed_time};
 use futures::future::join_all;
 
 use crate::support::*;
@@ -30,6 +31,20 @@ impl EditedFile {
         self.content[draw_in(0..SIZE - 100)..][..100].copy_from_slice(&draw_bytes(100));
         let intent = create_intent(world, Some(&self.head), self.content.clone());
         self.head = retry_save(world, node, &intent).await;
+    }
+
+    /// Saves an edit as a delta at site a, in one attempt.
+    async fn save_delta(&mut self, world: &World, stages: bool) {
+        let base = self.content.clone();
+        self.content[draw_in(0..SIZE - 100)..][..100].copy_from_slice(&draw_bytes(100));
+        let delta = compute_delta(&base, &self.content);
+        let intent = create_delta_intent(world, &self.head, &self.content, &delta);
+        let machine = &list_holders(world, "a")[2];
+        self.head = world.save_intent(machine, &intent, stages).await.unwrap().remove(0);
+    }
+
+    fn count_durable_sites(&self, world: &World) -> usize {
+        world.find_durable_sites(std::slice::from_ref(&self.head)).len()
     }
 
     async fn check_reads(&self, world: &World) {
@@ -67,6 +82,79 @@ fn content_crosses_the_wan_once_until_its_owner_has_returned() {
             measure_wan_percent(world, restart).await,
         ];
         assert!(percents.iter().all(|&percent| percent < 20), "percents={percents:?}");
+    });
+}
+
+#[test]
+fn delta_reaches_two_other_sites_in_two_round_trips() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let mut file = EditedFile::save_and_stop_owner(world).await;
+        world.set_wan_delay_ms(200);
+        sleep_ms(30_000).await;
+        for stages in [false, true] {
+            let save = async {
+                let start_time = get_elapsed_time();
+                file.save_delta(world, stages).await;
+                // A round trip takes 400 to 600 ms.
+                assert!((get_elapsed_time() - start_time).as_millis() < 1200);
+                assert_eq!(file.count_durable_sites(world), 2);
+            };
+            assert!(measure_wan_percent(world, save).await < 20);
+        }
+        file.check_reads(world).await;
+        list_holders(world, "a")[0].switch_on();
+    });
+}
+
+#[test]
+fn returning_owner_gets_a_forwarded_delta_without_another_site() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let holders = list_holders(world, "a");
+        world.update_settings(|settings| settings.content_cache_bytes = 64 << 20);
+        holders[1].switch_off();
+        holders[1].switch_on();
+        world.wait_until_settled().await;
+        let mut file = EditedFile::save_and_stop_owner(world).await;
+        file.save_delta(world, false).await;
+        let _isolation = isolate_site(world, "a");
+        holders[0].switch_on();
+        sleep_ms(20_000).await;
+        file.check_reads(world).await;
+    });
+}
+
+/// Site c cannot know that the receipt of site b has ended, so only the reply of site b shows it.
+#[test]
+fn forwarded_delta_is_stored_at_its_own_site_if_another_loses_it_before_the_commit() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let mut file = EditedFile::save_and_stop_owner(world).await;
+        let block = world.block_messages(|message| {
+            *message.sender.site == *"b"
+                && matches!(message.request_kind, ANNOUNCE_TERM | EXPORT_CONTENTS)
+                && !message.is_reply
+        });
+        let erase = async {
+            world.mark_disk_fault();
+            world.get_machine("b1").replace_disk();
+        };
+        let is_commit = |message: &Envelope| message.request_kind == COMMIT_AT_SITE;
+        tokio::join!(biased; intercept_messages(world, is_commit, erase), file.save_delta(world, false));
+        assert_eq!(file.count_durable_sites(world), 2);
+        drop(block);
+        list_holders(world, "a")[0].switch_on();
+        world.wait_until_repaired("b").await;
+        world.mark_disk_fault();
+    });
+}
+
+#[test]
+fn delta_is_saved_when_the_third_site_is_cut_just_before() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let mut file = EditedFile::save_and_stop_owner(world).await;
+        let _isolation = isolate_site(world, "c");
+        file.save_delta(world, false).await;
+        assert_eq!(file.count_durable_sites(world), 2);
+        list_holders(world, "a")[0].switch_on();
     });
 }
 

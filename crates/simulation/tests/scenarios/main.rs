@@ -14,6 +14,7 @@ mod membership;
 mod purges;
 mod quorums;
 mod repair;
+mod round_trips;
 mod support;
 
 use std::sync::Arc;

@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use deltastore_delta::{EncodeOptions, encode_delta};
 use deltastore_model::{FilePath, Result, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_long_paths};
-use deltastore_simulation::{Block, Envelope, Intent, IntentEntry, Machine, World, run_scenario};
+use deltastore_simulation::{
+    Block, Envelope, Intent, IntentEntry, IntentOptions, Machine, World, run_scenario,
+};
 use tokio::time::sleep;
 
 const SEED_COUNT: u64 = 6;
@@ -29,6 +32,25 @@ pub fn create_intent(world: &World, parent: Option<&Version>, content: Vec<u8>) 
     let parents = Vec::from_iter(parent.map(|parent| parent.id));
     let content = Some(content.into());
     world.create_intent(vec![IntentEntry { path: get_path(), parents, content, copied_from: None }])
+}
+
+pub fn compute_delta(base: &[u8], target: &[u8]) -> Vec<u8> {
+    let mut delta = Vec::new();
+    encode_delta(&base, &target, &EncodeOptions::default(), &mut delta).unwrap();
+    delta
+}
+
+/// Like `create_intent`, for a client that sends `delta`.
+pub fn create_delta_intent(
+    world: &World,
+    parent: &Version,
+    content: &[u8],
+    delta: &[u8],
+) -> Arc<Intent> {
+    let (parents, content) = (vec![parent.id], Some(content.to_vec().into()));
+    let entry = IntentEntry { path: get_path(), parents, content, copied_from: None };
+    let options = IntentOptions { delta: Some(delta.to_vec().into()), ..Default::default() };
+    world.create_intent_with(vec![entry], options)
 }
 
 /// Returns entries of 1 KB each.
