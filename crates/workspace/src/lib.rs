@@ -39,9 +39,9 @@ pub use self::remote::depot::Depot;
 pub use self::remote::{CONCURRENT_REQUEST_COUNT, Cluster, UploadHasher};
 pub use self::report::*;
 pub use self::selection::Selection;
-pub use self::state::StateFile;
 pub use self::state::file::{FileMode, FileState, FileValue};
 pub use self::state::pins::Pin;
+pub use self::state::{PageFile, StateFile};
 pub use self::working_copy::ignore::check_patterns;
 pub use self::working_copy::{
     Entry, Hasher, Installation, Kind, LocalFile, ReadWatch, WorkingCopy,

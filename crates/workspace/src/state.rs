@@ -1,42 +1,37 @@
 //! The records in `.deltastore/`: a `FileState` for each file, and the typed settings.
 
 pub(crate) mod file;
+pub(crate) mod indexes;
 pub(crate) mod locks;
 mod migration;
 pub(crate) mod numbering;
 pub(crate) mod operations;
 pub(crate) mod pending;
 pub(crate) mod pins;
+pub(crate) mod records;
 pub(crate) mod replacements;
 pub(crate) mod sentinels;
 pub(crate) mod setting;
 pub(crate) mod table;
 
-use std::io;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use deltastore_client::{Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::names::DIRECTORY_MARKER;
-use crate::paths::{join_path, spell_key};
-use crate::selection::Selection;
-use crate::state::file::{Base, FileState, FileSummary};
+use crate::state::file::{FileState, FileSummary};
+use crate::state::records::is_file_key;
 use crate::state::setting::Setting;
-use crate::state::table::{Batch, Table};
+pub use crate::state::table::storage::{PageFile, StateFile};
+use crate::state::table::{Batch, Durability, FORMAT_VERSION, Table};
 
-/// The bytes of a state. A write is durable when its call returns.
-pub trait StateFile: Send + Sync {
-    /// Names the state in errors.
-    fn get_path(&self) -> &Path;
-    fn read_bytes(&self) -> io::Result<Vec<u8>>;
-    /// Replaces everything from `offset` on with `bytes`.
-    fn write_tail(&self, offset: usize, bytes: &[u8]) -> io::Result<()>;
-    /// Replaces all bytes atomically.
-    fn replace_bytes(&self, bytes: &[u8]) -> io::Result<()>;
+fn decode_value<'a, T: Deserialize<'a>>(state_path: &Path, bytes: &'a [u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        Error::Workspace(format!("{state_path:?} has a record that is not valid: {error}"))
+    })
 }
 
 fn encode_value(value: &impl Serialize) -> Vec<u8> {
@@ -55,12 +50,17 @@ impl Update {
             && file.shown_heads.is_empty()
             && file.list_loaded_bases().all(|base| base.value.is_none())
             && !file.is_open;
-        self.0.put_value(key, &if is_empty { Vec::new() } else { encode_file(file) });
+        self.put_value(key.as_bytes(), if is_empty { Vec::new() } else { encode_file(file) });
+    }
+
+    /// An empty `value` removes `key`.
+    fn put_value(&mut self, key: &[u8], value: impl Into<Bytes>) {
+        self.0.insert(Bytes::copy_from_slice(key), value.into());
     }
 
     /// Returns the spellings of the tracked files that this update sets.
     pub fn list_tracked_paths(&self) -> impl Iterator<Item = &str> {
-        let files = self.0.list_records().filter(|(key, _)| !key.starts_with(b"\0"));
+        let files = self.0.iter().filter(|(key, _)| is_file_key(key));
         let summaries =
             files.filter_map(|(_, value)| postcard::from_bytes::<FileSummary>(value).ok());
         summaries.filter(|summary| summary.is_tracked).map(|summary| summary.path)
@@ -71,18 +71,18 @@ impl Update {
         &self,
         is_selected: impl Fn(&str) -> bool,
     ) -> impl Iterator<Item = (&str, FileState)> {
-        self.0.list_records().filter_map(move |(key, value)| {
+        self.0.iter().filter(|(key, _)| is_file_key(key)).filter_map(move |(key, value)| {
             let key = str::from_utf8(key).ok().filter(|key| is_selected(key))?;
             Some((key, postcard::from_bytes::<(bool, bool, FileState)>(value).ok()?.2))
         })
     }
 
     pub fn put_setting<T: Serialize>(&mut self, setting: Setting<T>, value: &T) {
-        self.0.put_value(setting.key, &encode_value(value));
+        self.put_value(setting.key.as_bytes(), encode_value(value));
     }
 
     pub fn remove_setting<T>(&mut self, setting: Setting<T>) {
-        self.0.put_value(setting.key, &[]);
+        self.put_value(setting.key.as_bytes(), Bytes::new());
     }
 }
 
@@ -97,121 +97,50 @@ pub struct State {
 }
 
 impl State {
-    pub fn create(file: Arc<dyn StateFile>, update: Update) -> Result<Self> {
-        let table = Table::create(file.clone(), update.0);
-        Ok(Self { table: table.map_err(|error| Error::from_io(file.get_path(), error))?, file })
+    /// Replaces `file` atomically with a state that has `update`.
+    pub fn create(file: Arc<dyn StateFile>, is_read_only: bool, update: Update) -> Result<Self> {
+        let mut state = Self { table: Table::create(file.clone(), is_read_only), file };
+        state.commit_update(update).map(|()| state)
     }
 
-    /// Opens `file`. A state of an older format is replaced atomically by its conversion.
-    pub fn open(file: Arc<dyn StateFile>) -> Result<Self> {
-        let convert_error = |error| Error::from_io(file.get_path(), error);
-        let table = Table::open(file.clone()).map_err(convert_error)?;
-        let state = Self { file: file.clone(), table };
+    /// Opens `file`. A state of an older format is replaced by its conversion. With `is_read_only`,
+    /// that and all updates stay in memory.
+    pub fn open(file: Arc<dyn StateFile>, is_read_only: bool) -> Result<Self> {
+        let table = Table::open(file.clone(), is_read_only);
+        let state = Self { table: table.map_err(|e| Error::from_io(file.get_path(), e))?, file };
         match state.table.get_format() {
-            1..=4 => Self::create(file, migration::convert_state(&state)?),
-            _ => Ok(state),
+            FORMAT_VERSION => Ok(state),
+            _ => Self::create(state.file.clone(), is_read_only, migration::convert_state(&state)?),
         }
     }
 
+    /// Applies `update` atomically, and returns once it and all earlier ones are durable.
     pub fn commit_update(&mut self, update: Update) -> Result<()> {
-        self.table
-            .commit_batch(update.0)
-            .map_err(|error| Error::from_io(self.file.get_path(), error))
+        self.commit_with(update, Durability::Immediate)
+    }
+
+    /// Like `commit_update`, without waiting for the disk. A power loss may undo `update`, so
+    /// nothing that follows may rely on it, until the next `commit_update` that is not empty.
+    pub fn commit_deferred(&mut self, update: Update) -> Result<()> {
+        self.commit_with(update, Durability::Deferred)
+    }
+
+    fn commit_with(&mut self, mut update: Update, durability: Durability) -> Result<()> {
+        self.update_indexes(&mut update)?;
+        self.table.commit_batch(update.0, durability).map_err(|error| self.describe_error(error))
     }
 
     fn decode_value<'a, T: Deserialize<'a>>(&self, bytes: &'a [u8]) -> Result<T> {
-        postcard::from_bytes(bytes).map_err(|error| {
-            Error::Workspace(format!(
-                "{:?} has a record that is not valid: {error}",
-                self.file.get_path()
-            ))
-        })
+        decode_value(self.file.get_path(), bytes)
     }
 
     pub fn has_setting<T>(&self, setting: Setting<T>) -> bool {
-        self.table.find_value(setting.key).is_some()
+        self.table.find_resident_value(setting.key.as_bytes()).is_some()
     }
 
     pub fn get_setting<T: DeserializeOwned>(&self, setting: Setting<T>) -> Result<Option<T>> {
-        self.table.find_value(setting.key).map(|bytes| self.decode_value(bytes)).transpose()
-    }
-
-    /// Returns the indexes of the files whose keys start with `prefix`.
-    pub fn find_range(&self, prefix: &str) -> Range<usize> {
-        match prefix {
-            "" => self.table.find_range("\0").end..self.table.get_record_count(),
-            _ => self.table.find_range(prefix),
-        }
-    }
-
-    pub fn find_index(&self, key: &str, range: Range<usize>) -> Option<usize> {
-        self.table.find_index(key, range)
-    }
-
-    pub fn get_key(&self, index: usize) -> &str {
-        std::str::from_utf8(self.table.get_key(index)).unwrap_or("\u{fffd}")
-    }
-
-    pub fn get_summary(&self, index: usize) -> Result<FileSummary<'_>> {
-        self.decode_value(self.table.get_value(index))
-    }
-
-    /// Returns `FileSummary::is_tracked` and `is_marked`, without decoding the rest.
-    pub fn get_flags(&self, index: usize) -> Result<(bool, bool)> {
-        self.decode_value(self.table.get_value(index))
-    }
-
-    /// Returns `FileState::path` and `base`, without decoding the rest.
-    pub fn get_base(&self, index: usize) -> Result<(&str, Option<Base>)> {
-        let (summary, base): (FileSummary, _) = self.decode_value(self.table.get_value(index))?;
-        Ok((summary.path, base))
-    }
-
-    /// Returns the spelling of `key`, if a working file is expected.
-    pub fn find_tracked_path(&self, key: &str) -> Result<Option<&str>> {
-        let summary =
-            self.table.find_value(key).map(|bytes| self.decode_value::<FileSummary>(bytes));
-        Ok(summary.transpose()?.filter(|summary| summary.is_tracked).map(|summary| summary.path))
-    }
-
-    pub fn get_file(&self, index: usize) -> Result<FileState> {
-        let (_, _, file): (bool, bool, _) = self.decode_value(self.table.get_value(index))?;
-        Ok(file)
-    }
-
-    /// Returns the keys and states of the selected files whose summaries satisfy `is_included`.
-    pub fn list_files(
-        &self,
-        selection: &Selection,
-        is_included: impl Fn(FileSummary) -> bool,
-    ) -> Result<Vec<(String, FileState)>> {
-        let mut files = Vec::new();
-        for index in self.find_range("") {
-            if is_included(self.get_summary(index)?) && selection.contains(self.get_key(index)) {
-                files.push((self.get_key(index).into(), self.get_file(index)?));
-            }
-        }
-        Ok(files)
-    }
-
-    pub fn count_tracked_files(&self) -> Result<usize> {
-        self.find_range("").map(|index| Ok(usize::from(self.get_flags(index)?.0))).sum()
-    }
-
-    pub fn has_tracked_marker(&self, directory_key: &str) -> Result<bool> {
-        Ok(self.find_tracked_path(&join_path(directory_key, DIRECTORY_MARKER))?.is_some())
-    }
-
-    /// Returns the state of `key`, or that of an untracked file spelled `path`.
-    pub fn find_file(&self, key: &str, path: &str) -> Result<FileState> {
-        match self.find_index(key, 0..self.table.get_record_count()) {
-            Some(index) => self.get_file(index),
-            None => Ok(FileState::create_untracked(&if path == key {
-                spell_key(key)
-            } else {
-                path.into()
-            })),
-        }
+        let bytes = self.table.find_resident_value(setting.key.as_bytes());
+        bytes.map(|bytes| self.decode_value(bytes)).transpose()
     }
 }
 

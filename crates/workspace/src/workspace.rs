@@ -20,7 +20,7 @@ use crate::remote::client::{Connection, Remote};
 use crate::remote::depot::Depot;
 use crate::selection::Selection;
 use crate::state::locks::LockHolder;
-use crate::state::table::DiskStateFile;
+use crate::state::table::storage::DiskStateFile;
 use crate::state::{State, StateFile, Update, setting};
 use crate::working_copy::WorkingCopy;
 use crate::working_copy::disk::{Disk, is_write_denied};
@@ -80,13 +80,13 @@ fn acquire_lock(root: &Path) -> Result<File> {
     })
 }
 
-fn open_state_file(root: &Path, is_read_only: bool) -> Arc<dyn StateFile> {
-    Arc::new(DiskStateFile { path: root.join(STATE_DIRECTORY).join(STATE_FILE), is_read_only })
+fn open_state_file(root: &Path) -> Arc<dyn StateFile> {
+    Arc::new(DiskStateFile(root.join(STATE_DIRECTORY).join(STATE_FILE)))
 }
 
 /// Returns the state of the workspace at `root`, without locking or changing it.
 pub(crate) fn read_state(root: &Path) -> Result<State> {
-    State::open(open_state_file(root, true))
+    State::open(open_state_file(root), true)
 }
 
 pub(crate) fn format_root(root: &Path) -> String {
@@ -123,11 +123,8 @@ impl Workspace {
         create_directory(&root.join(STATE_DIRECTORY))?;
         let lock = acquire_lock(&root)?;
         check_outside_workspace(&root)?;
-        let workspace = Self::create_with(
-            Arc::new(Disk::open(&root)?),
-            open_state_file(&root, false),
-            &prefix,
-        )?;
+        let workspace =
+            Self::create_with(Arc::new(Disk::open(&root)?), open_state_file(&root), &prefix)?;
         Ok(Self { _lock: Some(lock), ..workspace })
     }
 
@@ -177,7 +174,7 @@ impl Workspace {
     }
 
     fn open_root(root: &Path, lock: Option<File>) -> Result<Self> {
-        let state = State::open(open_state_file(root, lock.is_none()))?;
+        let state = State::open(open_state_file(root), lock.is_none())?;
         let workspace = Self::load(Arc::new(Disk::open(root)?), state)?;
         let mut workspace = Self { is_snapshot: lock.is_none(), _lock: lock, ..workspace };
         if !workspace.is_snapshot {
@@ -200,12 +197,12 @@ impl Workspace {
         update.put_setting(setting::WORKSPACE_ID, &create_idempotency_key());
         update.put_setting(setting::LOCK_HOLDER, &create_initial_holder(files.get_root()));
         update.put_setting(setting::HAS_COMPLETE_SENTINELS, &true);
-        Self::load(files, State::create(file, update)?)
+        Self::load(files, State::create(file, false, update)?)
     }
 
     /// Like `open`, with any storage.
     pub fn open_with(files: Arc<dyn WorkingCopy>, file: Arc<dyn StateFile>) -> Result<Self> {
-        let mut workspace = Self::load(files, State::open(file)?)?;
+        let mut workspace = Self::load(files, State::open(file, false)?)?;
         workspace.state.finish_locking(false)?;
         recover_writes(&mut workspace).map(|()| workspace)
     }
@@ -234,7 +231,7 @@ impl Workspace {
     pub fn has_path(&self, path: &str) -> bool {
         let selection = Selection::new(&[path]);
         self.files.has_entry(path)
-            || find_unmatched_paths(&self.state, &selection, [].iter()).is_empty()
+            || find_unmatched_paths(&self.state, &selection, [].iter()).is_ok_and(|f| f.is_empty())
     }
 
     pub fn get_root(&self) -> &Path {

@@ -1,9 +1,10 @@
 //! Usage: `workspace-state DIRECTORY FILE_COUNT`. Runs each step in a process of its own, and prints the
 //! medians of its wall time and its CPU time.
 //!
-//! `write` is a clone: one commit of all records. `scan` is a `status`: each directory, in parallel,
+//! `write` is a clone: commits of 16,384 records. `scan` is a `status`: each directory, in parallel,
 //! looks up its files. `load` reads all records in key order, as a search for bases or patterns does.
-//! `update` is a small `sync` or `save`: ten lookups and three commits.
+//! `update` is a small `sync` or `save`: ten lookups and three commits. Last, it flips single bits in a
+//! store of 10,000 records, and counts the loads that return a wrong result without an error.
 
 #![allow(dead_code)]
 
@@ -15,36 +16,16 @@ use std::time::Instant;
 use rayon::prelude::*;
 use redb::{ReadableDatabase, ReadableTable};
 
-#[path = "../../../crates/workspace/src/state/table.rs"]
-mod table;
+#[path = "../../../crates/workspace/src/state"]
+mod state {
+    pub mod table;
+}
+use state::table::{self, Durability, Table, get_prefix_range};
 
 // What `table` imports from the product.
-extern crate self as deltastore_delta;
-pub struct FileSource(std::fs::File);
-pub trait ReadAt {
-    fn get_length(&self) -> u64;
-    fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> std::io::Result<()>;
-}
-impl FileSource {
-    fn new(file: std::fs::File) -> std::io::Result<Self> {
-        Ok(Self(file))
-    }
-}
-impl ReadAt for FileSource {
-    fn get_length(&self) -> u64 {
-        self.0.metadata().unwrap().len()
-    }
-    fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> std::io::Result<()> {
-        std::os::unix::fs::FileExt::read_exact_at(&self.0, bytes, offset)
-    }
-}
-mod state {
-    pub trait StateFile: Send + Sync {
-        fn get_path(&self) -> &std::path::Path;
-        fn read_bytes(&self) -> std::io::Result<Vec<u8>>;
-        fn write_tail(&self, offset: usize, bytes: &[u8]) -> std::io::Result<()>;
-        fn replace_bytes(&self, bytes: &[u8]) -> std::io::Result<()>;
-    }
+extern crate self as deltastore_system;
+pub fn read_exact_at(file: &std::fs::File, bytes: &mut [u8], offset: u64) -> std::io::Result<()> {
+    std::os::unix::fs::FileExt::read_exact_at(file, bytes, offset)
 }
 mod working_copy {
     pub mod disk {
@@ -66,7 +47,10 @@ mod working_copy {
 }
 
 const FILE_COUNT_PER_DIRECTORY: usize = 100;
+const BATCH_FILE_COUNT: usize = 16_384;
+const DAMAGE_COUNT: usize = 200;
 const REPEAT_COUNT: usize = 7;
+const WRONG_RESULT_STATUS: i32 = 3;
 const VALUE: [u8; 130] = [7; 130];
 const STORES: [&str; 4] = ["table", "redb", "sqlite-wal", "sqlite-truncate"];
 
@@ -78,10 +62,18 @@ fn create_key(index: usize) -> String {
     format!("{}asset{index:07}.png", create_prefix(index / FILE_COUNT_PER_DIRECTORY))
 }
 
+/// Checks the parts of a record that no step changes.
+fn is_intact(key: &[u8], value: &[u8]) -> bool {
+    key.starts_with(b"content/environment/set") && value.get(17..) == Some(&VALUE[17..])
+}
+
 /// Returns the keys of each commit of `step`.
 fn list_commits(step: &str, file_count: usize) -> Vec<Vec<String>> {
     match step {
-        "write" => vec![(0..file_count).map(create_key).collect()],
+        "write" => {
+            let keys = Vec::from_iter((0..file_count).map(create_key));
+            keys.chunks(BATCH_FILE_COUNT).map(<[_]>::to_vec).collect()
+        }
         "update" => vec![(0..10).map(|index| create_key(index * file_count / 10)).collect(); 3],
         _ => Vec::new(),
     }
@@ -99,28 +91,30 @@ fn count_listed_files(directory: usize, records: Vec<(String, Vec<u8>)>) -> usiz
 
 /// Each of these returns the number of records that `step` has read.
 fn run_table(path: &Path, step: &str, file_count: usize) -> usize {
-    let file = Arc::new(table::DiskStateFile { path: path.into(), is_read_only: false });
+    let file = Arc::new(table::storage::DiskStateFile(path.into()));
     let mut table = match step {
-        "write" => table::Table::create(file, Default::default()).unwrap(),
-        _ => table::Table::open(file).unwrap(),
+        "write" => Table::create(file, false),
+        _ => Table::open(file, false).unwrap(),
     };
     for keys in list_commits(step, file_count) {
-        let mut batch = table::Batch::default();
-        assert!(step == "write" || keys.iter().all(|key| table.find_value(key).is_some()));
-        keys.iter().for_each(|key| batch.put_value(key, &VALUE));
-        table.commit_batch(batch).unwrap();
+        let has_key = |key: &String| table.find_record(key.as_bytes()).unwrap().is_some();
+        assert!(step == "write" || keys.iter().all(has_key));
+        let batch = keys.into_iter().map(|key| (key.into(), VALUE[..].into())).collect();
+        table.commit_batch(batch, Durability::Immediate).unwrap();
     }
+    let read_range =
+        |prefix: &str| table.iterate_range(get_prefix_range(prefix.as_bytes())).map(Result::unwrap);
     let scan_directory = |directory| {
-        let range = table.find_range(&create_prefix(directory));
-        count_files(directory, |key| table.find_index(key, range.clone()).is_some())
+        let rows = Vec::from_iter(read_range(&create_prefix(directory)));
+        count_files(directory, |key| {
+            rows.binary_search_by(|(other, _)| other[..].cmp(key.as_bytes())).is_ok()
+        })
     };
     match step {
         "scan" => {
             (0..file_count / FILE_COUNT_PER_DIRECTORY).into_par_iter().map(scan_directory).sum()
         }
-        "load" => {
-            (0..table.get_record_count()).filter(|&index| table.get_value(index)[0] == 7).count()
-        }
+        "load" => read_range("").filter(|(key, value)| is_intact(key, value)).count(),
         _ => file_count,
     }
 }
@@ -153,7 +147,8 @@ fn run_redb(path: &Path, step: &str, file_count: usize) -> usize {
             (0..file_count / FILE_COUNT_PER_DIRECTORY).into_par_iter().map(scan_directory).sum()
         }
         "load" => {
-            table.iter().unwrap().filter(|row| row.as_ref().unwrap().1.value()[0] == 7).count()
+            let rows = table.iter().unwrap().map(Result::unwrap);
+            rows.filter(|(key, value)| is_intact(key.value(), value.value())).count()
         }
         _ => file_count,
     }
@@ -205,8 +200,10 @@ fn run_sqlite(path: &Path, step: &str, file_count: usize, journal_mode: &str) ->
         }
         "load" => {
             let mut select = connection.prepare("SELECT * FROM files").unwrap();
-            let rows = select.query_map([], |row| Ok(row.get_ref(1)?.as_blob()?[0])).unwrap();
-            rows.filter(|byte| matches!(byte, Ok(7))).count()
+            let rows = select.query_map([], |row| {
+                Ok(is_intact(row.get_ref(0)?.as_bytes()?, row.get_ref(1)?.as_bytes()?))
+            });
+            rows.unwrap().filter(|is_intact| *is_intact.as_ref().unwrap()).count()
         }
         _ => file_count,
     }
@@ -226,26 +223,36 @@ fn main() {
     let arguments = Vec::from_iter(std::env::args());
     let (directory, file_count) = (Path::new(&arguments[1]), arguments[2].parse().unwrap());
     if let [store, step] = &arguments[3..] {
-        let (path, start) = (directory.join(store), Instant::now());
+        let (path, start) = (directory.join(store).join("state"), Instant::now());
         let read_count = match store.strip_prefix("sqlite-") {
             Some(journal_mode) => run_sqlite(&path, step, file_count, journal_mode),
             None if store == "redb" => run_redb(&path, step, file_count),
             None => run_table(&path, step, file_count),
         };
-        assert_eq!(read_count, file_count);
+        if read_count != file_count {
+            std::process::exit(WRONG_RESULT_STATUS);
+        }
         return print!("{} {}", start.elapsed().as_secs_f64() * 1e3, read_cpu_ms());
     }
     for store in STORES {
+        let store_directory = directory.join(store);
+        let run_step = |step, file_count: usize| {
+            if step == "write" {
+                let _ = std::fs::remove_dir_all(&store_directory);
+                std::fs::create_dir_all(&store_directory).unwrap();
+            }
+            let mut command = Command::new(&arguments[0]);
+            command.arg(directory).args([&file_count.to_string(), store, step]).output().unwrap()
+        };
+        let find_largest_file = || {
+            let paths = std::fs::read_dir(&store_directory).unwrap().map(|e| e.unwrap().path());
+            paths.max_by_key(|path| path.metadata().unwrap().len()).unwrap()
+        };
         print!("{store}:");
         for step in ["write", "scan", "load", "update"] {
             let mut times = [Vec::new(), Vec::new()];
             for _ in 0..if step == "write" { 3 } else { REPEAT_COUNT } {
-                if step == "write" {
-                    let _ = std::fs::remove_file(directory.join(store));
-                }
-                let output =
-                    Command::new(&arguments[0]).args(&arguments[1..]).args([store, step]).output();
-                let text = String::from_utf8(output.unwrap().stdout).unwrap();
+                let text = String::from_utf8(run_step(step, file_count).stdout).unwrap();
                 text.split(' ')
                     .zip(&mut times)
                     .for_each(|(text, times)| times.push(text.parse::<f64>().unwrap()));
@@ -254,6 +261,18 @@ fn main() {
             let [wall_ms, cpu_ms] = times.map(|times| times[times.len() / 2]);
             print!(" {step} {wall_ms:.1}/{cpu_ms:.1}");
         }
-        println!(" ms; {} MB", directory.join(store).metadata().unwrap().len() / 1_000_000);
+        print!(" ms; {} MB", find_largest_file().metadata().unwrap().len() / 1_000_000);
+        let is_wrong_after_damage = |_: &usize| {
+            run_step("write", 10_000);
+            let path = find_largest_file();
+            let mut bytes = std::fs::read(&path).unwrap();
+            let offset = rand::random_range(0..bytes.len());
+            bytes[offset] ^= 1 << (offset % 8);
+            std::fs::write(path, bytes).unwrap();
+            run_step("load", 10_000).status.code() == Some(WRONG_RESULT_STATUS)
+        };
+        let wrong_count = (0..DAMAGE_COUNT).filter(is_wrong_after_damage).count();
+        println!("; wrong after {wrong_count} of {DAMAGE_COUNT} flipped bits");
+        std::fs::remove_dir_all(&store_directory).unwrap();
     }
 }

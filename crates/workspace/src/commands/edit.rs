@@ -62,7 +62,7 @@ pub fn set_marks(
 ) -> Result<Vec<String>> {
     let mut files = match is_open {
         true => list_working_files(workspace, selection)?,
-        false => workspace.state.list_files(selection, |summary| summary.is_marked)?,
+        false => workspace.state.list_marked_files(selection)?,
     };
     files.retain(|(key, file)| (is_open || file.is_open) && !is_marker(key));
     if is_open {

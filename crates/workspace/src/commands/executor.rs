@@ -120,7 +120,7 @@ fn record_replaced_spellings(workspace: &mut Workspace, plan: &Plan) -> Result<(
             file.source.as_ref().is_some_and(|s| !s.path.as_str().ends_with(&file.path));
         let is_transfer = matches!(source, WriteSource::Move | WriteSource::Copy(_));
         if file.get_base_value().is_some() && (is_renamed || is_transfer) {
-            let is_respelled = workspace.state.find_tracked_path(key)? != Some(&file.path);
+            let is_respelled = workspace.state.find_tracked_path(key)?.as_ref() != Some(&file.path);
             keys.extend((is_renamed || is_respelled).then(|| key.clone()));
         }
     }

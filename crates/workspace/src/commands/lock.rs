@@ -282,7 +282,7 @@ pub fn check_matched<'a>(
     keys: impl Iterator<Item = &'a String>,
 ) -> Result<()> {
     let mut locator = Locator::new(&*workspace.files);
-    for Failure { path, .. } in find_unmatched_paths(&workspace.state, selection, keys) {
+    for Failure { path, .. } in find_unmatched_paths(&workspace.state, selection, keys)? {
         if locator.find_file(&path)?.is_none() && !locator.is_directory(&path)? {
             return Err(Error::Workspace(format!("path={path:?} matches no file and no lock")));
         }

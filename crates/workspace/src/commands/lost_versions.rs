@@ -112,7 +112,7 @@ async fn check_all_files(
         (workspace.state.get_included()?, depot.fetch_rights().await?.readable);
     let mut files = workspace.state.list_files(&readable, |_| true)?;
     let (heads, _) = depot.list_heads(included.intersect(&readable).get_common_prefix()).await?;
-    let is_complete = files.len() == workspace.state.find_range("").len();
+    let is_complete = files.len() == workspace.state.iterate_records("").count();
     files.retain(|(key, file)| {
         file.source.is_some() || !heads.get(key).is_some_and(|heads| names_base(heads, file))
     });

@@ -9,7 +9,6 @@ use rayon::prelude::*;
 use crate::commands::patterns::load_inherited_files;
 use crate::commands::transfer::META_SUFFIX;
 use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
-use crate::paths::split_path;
 use crate::plan::WorkingFile;
 use crate::plan::constraints::{Constraints, LockableRules};
 use crate::plan::renames::{list_chained_renames, list_unsaved_renames, select_renames};
@@ -96,17 +95,18 @@ pub fn find_unmatched_paths<'a>(
     state: &State,
     selection: &'a Selection,
     keys: impl Iterator<Item = &'a String>,
-) -> Vec<Failure> {
+) -> Result<Vec<Failure>> {
+    let mut failures = Vec::new();
     if selection.is_all() {
-        return Vec::new();
+        return Ok(failures);
     }
-    let is_known = |path: &str| {
-        state.find_index(path, state.find_range(path)).is_some()
-            || !state.find_range(&format!("{path}/")).is_empty()
-    };
-    let message = format!("matches no file, or only files that {IGNORE_FILE} lists");
-    let unmatched = selection.list_unmatched(keys).into_iter().filter(|path| !is_known(path));
-    unmatched.map(|path| Failure { path: path.into(), message: message.clone() }).collect()
+    for path in selection.list_unmatched(keys) {
+        if state.find_record(path)?.is_none() && !state.has_nested_record(path)? {
+            let message = format!("matches no file, or only files that {IGNORE_FILE} lists");
+            failures.push(Failure { path: path.into(), message });
+        }
+    }
+    Ok(failures)
 }
 
 /// Records in `update` what inspecting a file without unsaved work has shown.
@@ -192,9 +192,8 @@ pub fn select_related_paths(
         if !is_transferred(&meta_key)? {
             continue;
         }
-        let nested_keys = state.find_range(&format!("{key}/")).map(|index| state.get_key(index));
-        for key in [key].into_iter().chain(nested_keys) {
-            if is_transferred(key)? {
+        for key in [key.into()].into_iter().chain(state.list_keys(&format!("{key}/"))?) {
+            if is_transferred(&key)? {
                 meta_keys.push(meta_key);
                 break;
             }
@@ -207,10 +206,9 @@ pub fn select_related_paths(
 pub fn list_pattern_files(workspace: &Workspace) -> Result<Vec<PatternFile>> {
     let (state, mut locator) = (&workspace.state, Locator::new(&*workspace.files));
     let mut files = load_inherited_files(workspace)?.lockable_files;
-    for key in state.find_range("").map(|index| state.get_key(index)) {
+    for key in state.list_lockable_keys()? {
         if let Some(directory) = key.strip_suffix(LOCKABLE_FILE)
-            && split_path(key).1 == LOCKABLE_FILE
-            && let Some(location) = locator.find_file(key)?
+            && let Some(location) = locator.find_file(&key)?
         {
             let content = workspace.files.read_file(&location, PATTERN_FILE_BYTES_MAX)?;
             files.push(PatternFile {

@@ -108,7 +108,7 @@ async fn resolve_path(
     if report.files.iter().any(|saved| selection.contains(&fold_path(&saved.path))) {
         return Ok(());
     }
-    let marked = workspace.state.list_files(&selection, |summary| summary.is_marked)?;
+    let marked = workspace.state.list_marked_files(&selection)?;
     let mut shown: HeadsByKey =
         marked.into_iter().map(|(key, file)| (key, file.shown_heads)).collect();
     shown.retain(|_, heads| !heads.is_empty());

@@ -305,7 +305,7 @@ fn list_candidates(
     if report.failures.is_empty() {
         let held = workspace.state.get_locks()?.held;
         let keys = candidates.iter().map(|candidate| &candidate.key).chain(held.keys());
-        report.failures = find_unmatched_paths(&workspace.state, selection, keys);
+        report.failures = find_unmatched_paths(&workspace.state, selection, keys)?;
     }
     report.excluded.clear();
     for Candidate { key, file, .. } in
@@ -368,7 +368,7 @@ fn hash_candidates(
         report,
     );
     record_aliases(workspace, &mut update, &[])?;
-    workspace.state.commit_update(update).map(|()| unsaved)
+    workspace.state.commit_deferred(update).map(|()| unsaved)
 }
 
 /// Returns the files to save, unless it adds failures or overlapping edits to `report`. It fetches

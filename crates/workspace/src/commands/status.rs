@@ -46,7 +46,7 @@ pub fn get_status(workspace: &mut Workspace, selection: &Selection) -> Result<St
     let keys = Vec::from_iter(
         paths.map(|path| fold_path(path)).chain(workspace.state.get_locks()?.held.into_keys()),
     );
-    report.failures.extend(find_unmatched_paths(&workspace.state, selection, keys.iter()));
+    report.failures.extend(find_unmatched_paths(&workspace.state, selection, keys.iter())?);
     report.late_writes = workspace.files.find_late_writes();
     for key in selection.list_roots().filter(|key| !key.is_empty()) {
         let file = workspace.state.find_file(key, key)?;
@@ -101,7 +101,7 @@ pub fn collect_status(workspace: &mut Workspace, selection: &Selection) -> Resul
             report.outdated.push(describe_heads());
         }
     }
-    workspace.state.commit_update(update)?;
+    workspace.state.commit_deferred(update)?;
     describe_last_sync(&workspace.state, &mut report)?;
     report_renames(&workspace.state, selection, &mut report.conflicts)?;
     Ok(report)

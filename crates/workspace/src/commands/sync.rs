@@ -430,17 +430,15 @@ fn complete_target(
     }
     let (mut update, mut locator) = (Update::default(), Locator::new(&*workspace.files));
     let needs_only_marked = !is_complete && tag_scope.is_none() && scope.get_visible().is_all();
-    for index in workspace.state.find_range("") {
-        let (is_tracked, is_marked) = workspace.state.get_flags(index)?;
-        if needs_only_marked && !is_marked {
-            continue;
-        }
-        let key = workspace.state.get_key(index);
+    let files = match needs_only_marked {
+        true => workspace.state.list_marked_files(scope.selection)?,
+        false => workspace.state.list_files(scope.selection, |_| true)?,
+    };
+    for (key, file) in files {
+        let (key, is_tracked) = (key.as_str(), file.is_tracked());
         let is_outside_tag = tag_scope.as_ref().is_some_and(|covered| !covered.contains(key));
-        if !scope.selection.contains(key) {
-            continue;
-        } else if is_outside_tag || !scope.readable.contains(key) {
-            let path = workspace.state.get_file(index)?.path;
+        if is_outside_tag || !scope.readable.contains(key) {
+            let path = file.path;
             if is_outside_tag {
                 let kind = DifferenceKind::OutsideTag;
                 report.differences.extend(is_tracked.then_some(Difference { path, kind }));
@@ -452,8 +450,8 @@ fn complete_target(
             }
         } else if (is_complete || !scope.included.contains(key)) && !heads.contains_key(key) {
             heads.insert(key.into(), Vec::new());
-        } else if is_marked && !heads.contains_key(key) {
-            let shown_heads = workspace.state.get_file(index)?.shown_heads;
+        } else if !heads.contains_key(key) {
+            let shown_heads = file.shown_heads;
             heads.extend((!shown_heads.is_empty()).then(|| (key.into(), shown_heads)));
         }
     }

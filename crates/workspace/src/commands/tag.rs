@@ -25,9 +25,12 @@ pub fn create_tag_request(workspace: &Workspace) -> Result<TagRequest> {
 /// path of one of its directories.
 pub fn check_omitted_files(workspace: &Workspace) -> Result<()> {
     let included = workspace.state.get_included()?;
-    for (key, file) in workspace.state.list_files(&included, |summary| !summary.is_tracked)? {
+    for (key, file) in workspace.state.list_marked_files(&included)? {
+        if file.is_tracked() {
+            continue;
+        }
         let heads = &file.shown_heads;
-        let mut conflicting_path = Some(&*file.path).filter(|_| {
+        let mut conflicting_path = Some(file.path.clone()).filter(|_| {
             is_conflict(heads) && heads.iter().all(|head| Some(head.base) != file.base)
         });
         for directory in list_directories(&key).filter(|_| has_content(heads)) {
@@ -39,7 +42,7 @@ pub fn check_omitted_files(workspace: &Workspace) -> Result<()> {
         if let Some(path) = conflicting_path {
             // Another tree or a wider selection would change what the tag names.
             let pins = workspace.state.get_pins()?;
-            let path = (!pins.is_uniform()).then(|| format!(" {}", quote_argument(path)));
+            let path = (!pins.is_uniform()).then(|| format!(" {}", quote_argument(&path)));
             let pin = pins.find_pin(&key).map(|pin| format!(" {pin}"));
             return Err(Error::NeedsDecision(format!(
                 "the tag would lack path={:?}, which has unmerged heads; resolve them, or run \

@@ -33,7 +33,7 @@ pub fn find_collisions(state: &State, heads: &HeadsByKey) -> Result<Collisions> 
     for (key, _) in heads.iter().filter(|(_, heads)| has_content(heads)) {
         // A directory that is present has all its own directories present.
         list_directories(key).rev().all(|directory| candidates.insert(directory));
-        if !state.find_range(&format!("{key}/")).is_empty() {
+        if state.has_nested_record(key)? {
             candidates.insert(key);
         }
     }
@@ -44,7 +44,8 @@ pub fn find_collisions(state: &State, heads: &HeadsByKey) -> Result<Collisions> 
         }
         let prefix = format!("{key}/");
         let listed = heads.range(prefix.clone()..).map(|(nested, _)| nested.as_str());
-        let recorded = state.find_range(&prefix).map(|index| state.get_key(index));
+        let recorded = state.list_keys(&prefix)?;
+        let recorded = recorded.iter().map(String::as_str);
         for nested in listed.take_while(|nested| nested.starts_with(&prefix)).chain(recorded) {
             if has_file(state, heads, nested)? {
                 collisions.entry(key.into()).or_default().insert(nested.into());

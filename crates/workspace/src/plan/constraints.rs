@@ -88,8 +88,8 @@ impl Constraints {
         path: &str,
     ) -> Result<()> {
         let (key, depth, name) = (fold_path(path), path.matches('/').count(), split_path(path).1);
-        let nested_keys = state.find_range(&format!("{key}/")).map(|index| state.get_key(index));
-        for key in [&*key].into_iter().chain(nested_keys).filter(|key| self.is_lockable(key)) {
+        let nested_keys = state.list_keys(&format!("{key}/"))?;
+        for key in [&key].into_iter().chain(&nested_keys).filter(|key| self.is_lockable(key)) {
             let file = state.find_file(key, key)?;
             if file.is_tracked()
                 && !file.is_removed

@@ -147,7 +147,7 @@ fn list_renames(
     mut is_moved: impl FnMut(&str, &FileState) -> bool,
 ) -> Result<Vec<(String, String)>> {
     let mut renames = Vec::new();
-    for (key, file) in state.list_files(&Selection::select_all(), |summary| summary.is_marked)? {
+    for (key, file) in state.list_marked_files(&Selection::select_all())? {
         let Some(old_key) = find_source_key(prefix, &key, &file) else { continue };
         let old = state.find_file(&old_key, "")?;
         if old.get_base_value().is_some() && is_moved(&old_key, &old) {

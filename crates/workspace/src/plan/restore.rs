@@ -116,10 +116,10 @@ pub fn keep_directory_spellings(state: &State, plan: &mut Plan) -> Result<()> {
         for prefix in list_prefixes(&target.path) {
             let key = fold_path(prefix);
             let recorded = match recorded_names.get(&key) {
-                Some(recorded) => *recorded,
+                Some(recorded) => Option::clone(recorded),
                 None => find_recorded_name(state, &key)?,
             };
-            path = join_path(&path, recorded.map_or(get_name(prefix), |(name, _)| name));
+            path = join_path(&path, recorded.as_ref().map_or(get_name(prefix), |(name, _)| name));
             recorded_names.insert(key, recorded);
         }
         target.path = path;

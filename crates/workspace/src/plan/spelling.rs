@@ -33,21 +33,22 @@ pub fn get_name(prefix: &str) -> &str {
 
 /// Returns the most frequent name of a key of `Aliases` in the state, and whether it is the only.
 /// The files that `rm` or `mv` has taken out of a directory do not count.
-pub fn find_recorded_name<'a>(state: &'a State, key: &str) -> Result<Option<(&'a str, bool)>> {
+pub fn find_recorded_name(state: &State, key: &str) -> Result<Option<(String, bool)>> {
     if !key.ends_with('/') {
-        return Ok(state.find_tracked_path(key)?.map(|path| (get_name(path), true)));
+        return Ok(state.find_tracked_path(key)?.map(|path| (get_name(&path).into(), true)));
     }
     let (depth, mut counts) = (key.matches('/').count() - 1, BTreeMap::<_, usize>::new());
-    for index in state.find_range(key) {
-        let summary = state.get_summary(index)?;
-        if let Some(name) = summary.path.split('/').nth(depth).filter(|_| summary.is_tracked)
-            && !state.get_file(index)?.is_vacated()
+    for record in state.iterate_records(key) {
+        let file = record?.get_file()?;
+        if let Some(name) = file.path.split('/').nth(depth)
+            && file.is_tracked()
+            && !file.is_vacated()
         {
-            *counts.entry(name).or_default() += 1;
+            *counts.entry(name.to_owned()).or_default() += 1;
         }
     }
     let most_frequent = counts.iter().min_by_key(|(_, count)| Reverse(**count));
-    Ok(most_frequent.map(|(name, _)| (*name, counts.len() == 1)))
+    Ok(most_frequent.map(|(name, _)| (name.clone(), counts.len() == 1)))
 }
 
 /// Returns the `source` of `target` once the working file of `file` is at `path`. A file that

@@ -14,8 +14,10 @@ use crate::state::migration::formats::{
     BaseV4, ConcurrentDeletionsV4, FileStateV1, FileStateV4, FileValueV1, MarkedMergeV4,
     MergeSourceV4, PendingSaveV4, ReplacementV4,
 };
-use crate::state::replacements::{self, Replacement};
+use crate::state::records::get_file_range;
+use crate::state::replacements::Replacement;
 use crate::state::setting::Setting;
+use crate::state::table::get_prefix_range;
 use crate::state::{State, Update, setting};
 
 /// The records that the current format lacks.
@@ -23,6 +25,8 @@ const COPY_SOURCES: &str = "\0copy_sources";
 const HAS_UNRECORDED_COPIES: &str = "\0has_unrecorded_copies";
 const LOST_UNDOS: &str = "\0lost_undos";
 const RENAME_ORIGINS: &str = "\0rename_origins";
+/// Precedes the key of the file in that of its `Replacement`.
+const REPLACEMENT_PREFIX: &str = "\0replaced/";
 
 /// The version that a saved rename created, and the versions of the old paths that an editor may hold.
 type RenameOrigin = (VersionId, Vec<(String, BaseV4)>);
@@ -45,7 +49,9 @@ struct Migration<'a> {
 impl<'a> Migration<'a> {
     fn new(old: &'a State) -> Result<Self> {
         let mut migration = Self { old, update: Update::default(), copy_sources: None };
-        if old.has_setting(setting::ROOT) && old.table.find_value(HAS_UNRECORDED_COPIES).is_none() {
+        if old.has_setting(setting::ROOT)
+            && !old.has_setting(Setting::<bool>::new(HAS_UNRECORDED_COPIES))
+        {
             migration.copy_sources = Some(migration.read_map(COPY_SOURCES)?);
         }
         Ok(migration)
@@ -72,11 +78,12 @@ impl<'a> Migration<'a> {
     }
 
     fn convert_settings(&mut self) -> Result<()> {
-        let (table, is_first_format) = (&self.old.table, self.old.table.get_format() == 1);
-        for index in table.find_range("\0") {
-            let key = self.old.get_key(index);
-            if let Some(file_key) = key.strip_prefix(replacements::KEY_PREFIX) {
-                let record: ReplacementV4 = self.old.decode_value(table.get_value(index))?;
+        let is_first_format = self.old.table.get_format() == 1;
+        for record in self.old.read_range(get_prefix_range(b"\0")) {
+            let (key, value) = record?;
+            let key = &*String::from_utf8_lossy(&key);
+            if let Some(file_key) = key.strip_prefix(REPLACEMENT_PREFIX) {
+                let record: ReplacementV4 = self.old.decode_value(&value)?;
                 self.update.put_replacement(file_key, &record.into());
             } else if [COPY_SOURCES, HAS_UNRECORDED_COPIES, LOST_UNDOS, RENAME_ORIGINS]
                 .contains(&key)
@@ -84,7 +91,7 @@ impl<'a> Migration<'a> {
                 continue;
             } else if !is_first_format || key == setting::PREFIX.key {
                 // Without the feed cursor of format 1, the next sync finds the symbolic links.
-                self.update.0.put_value(key, table.get_value(index));
+                self.update.put_value(key.as_bytes(), value);
             }
         }
         self.convert_map::<MarkedMergeV4, _>(setting::CONFLICT_MARKERS)?;
@@ -131,8 +138,9 @@ impl<'a> Migration<'a> {
         let prefix = Prefix::parse(&old.get_or_default(setting::PREFIX)?)?;
         let lost_undos = self.read_map::<(VersionId, bool)>(LOST_UNDOS)?;
         let mut rename_origins = self.read_map::<RenameOrigin>(RENAME_ORIGINS)?;
-        for index in old.find_range("") {
-            let (key, bytes) = (old.get_key(index), old.table.get_value(index));
+        for record in old.read_range(get_file_range("")) {
+            let (key, bytes) = &record?;
+            let key = &*String::from_utf8_lossy(key);
             let file = match old.table.get_format() {
                 1 => old.decode_value::<(bool, bool, FileStateV1)>(bytes)?.2.into(),
                 _ => old.decode_value::<(bool, bool, FileStateV4)>(bytes)?.2,
@@ -149,7 +157,8 @@ impl<'a> Migration<'a> {
             if let Some((renamed_id, loaded_bases)) = rename_origins.remove(key)
                 && file.base.into_iter().chain(file.list_loaded_bases()).any(|b| b.id == renamed_id)
             {
-                let bytes = old.table.find_value(&[replacements::KEY_PREFIX, key].concat());
+                let bytes =
+                    old.table.find_resident_value([REPLACEMENT_PREFIX, key].concat().as_bytes());
                 let mut record = match bytes {
                     Some(bytes) => old.decode_value::<ReplacementV4>(bytes)?.into(),
                     None => Replacement::from_file(&file),
@@ -212,6 +221,9 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         create_workspace(root.path());
         fs::write(root.path().join(STATE_DIRECTORY).join("state.new"), b"DSWS\x02").unwrap();
+        let pages = root.path().join(STATE_DIRECTORY).join("pages-1");
+        fs::write(&pages, b"incomplete").unwrap();
         check_workspace(root.path());
+        assert!(!pages.exists());
     }
 }

@@ -5,10 +5,9 @@ use deltastore_model::{Content, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::state::file::{Base, FileState};
+use crate::state::records::FIRST_RESERVED_BYTE;
 use crate::state::{State, Update, encode_value};
 
-/// Precedes the key of the file in that of its record.
-pub const KEY_PREFIX: &str = "\0replaced/";
 /// A save may download each of them, as a delta.
 const VERSION_COUNT_MAX: usize = 4;
 /// A saved edit may be another program's, so the record of a small file lasts for this many.
@@ -68,15 +67,15 @@ impl Replacement {
     }
 }
 
-fn get_record_key(key: &str) -> String {
-    [KEY_PREFIX, key].concat()
+fn get_record_key(key: &str) -> Vec<u8> {
+    [&[FIRST_RESERVED_BYTE, b'r'], key.as_bytes()].concat()
 }
 
 impl State {
     /// Returns the record of the file `key`, which has the state `file`.
     pub fn get_replacement(&self, key: &str, file: &FileState) -> Result<Replacement> {
-        if let Some(bytes) = self.table.find_value(&get_record_key(key)) {
-            return self.decode_value(bytes);
+        if let Some((_, bytes)) = self.read_record(&get_record_key(key))? {
+            return self.decode_value(&bytes);
         }
         Ok(Replacement::from_file(file))
     }
@@ -85,6 +84,6 @@ impl State {
 impl Update {
     pub fn put_replacement(&mut self, key: &str, record: &Replacement) {
         let bytes = if record.versions.is_empty() { Vec::new() } else { encode_value(record) };
-        self.0.put_value(&get_record_key(key), &bytes);
+        self.put_value(&get_record_key(key), bytes);
     }
 }

@@ -65,6 +65,6 @@ impl State {
         self.change_setting(&mut update, setting::SENTINELS, |known| {
             known.retain(|sentinel| !sentinels.contains(sentinel))
         })?;
-        self.commit_update(update)
+        self.commit_deferred(update)
     }
 }

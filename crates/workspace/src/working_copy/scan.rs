@@ -1,8 +1,8 @@
 //! The parallel walk that finds every file whose metadata or spelling differs from the state.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
-use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_client::{Activity, Error, FileStat, Result};
@@ -22,6 +22,7 @@ use crate::report::Failure;
 use crate::selection::Selection;
 use crate::state::file::{FileState, FileSummary};
 use crate::state::pins::{Pin, Pins};
+use crate::state::records::{FileRecord, RecordedDirectory};
 use crate::state::setting;
 use crate::state::setting::{Aliases, ObsoleteDirectories, PatternFile};
 use crate::working_copy::ignore::{IgnoreRules, is_ignored, is_ignored_under};
@@ -64,14 +65,30 @@ pub struct Unversioned {
     duplicated_keys: HashSet<String>,
 }
 
+/// What the walk has found of the `RecordedDirectory` of one key, which may have several locations.
+struct Visit {
+    /// For each of its files, whether there is a working file.
+    is_seen: Vec<AtomicBool>,
+    directory_keys: Vec<String>,
+}
+
 struct DirectoryScope<'a> {
     location: &'a str,
     key: &'a str,
-    /// The indexes of the states of all files below the directory.
-    range: Range<usize>,
+    /// The files that the state has in the directory, in key order.
+    records: &'a [FileRecord<'a>],
+    visit: &'a Visit,
     rules: Option<&'a IgnoreRules<'a>>,
     /// If false, a selected file in this directory was selected by its own name.
     is_selected: bool,
+}
+
+impl DirectoryScope<'_> {
+    /// Returns the index of `key` in `records`, and its summary.
+    fn find_record(&self, key: &str) -> Result<Option<(usize, FileSummary<'_>)>> {
+        let index = self.records.binary_search_by(|record| record.compare_key(key)).ok();
+        index.map(|index| Ok((index, self.records[index].get_summary()?))).transpose()
+    }
 }
 
 struct Scanner<'a> {
@@ -85,8 +102,8 @@ struct Scanner<'a> {
     pinned_rules: Vec<(Pin, Vec<(String, IgnoreRules<'a>)>)>,
     aliases: Aliases,
     obsolete_directories: ObsoleteDirectories,
-    /// By state index: whether the walk found a working file.
-    is_seen: Vec<AtomicBool>,
+    /// By the key of the directory.
+    visits: Mutex<HashMap<String, Arc<Visit>>>,
     scan: Mutex<Scan>,
     /// Set for `scan_all_entries`.
     unversioned: Option<&'a Mutex<Unversioned>>,
@@ -160,7 +177,7 @@ impl Scanner<'_> {
         };
         let (path, mut unversioned) =
             (self.workspace.state.find_tracked_path(key)?, unversioned.lock());
-        locations.sort_by_key(|location| Some(&**location) != path);
+        locations.sort_by_key(|location| Some(location) != path.as_ref());
         let is_first_visit = unversioned.duplicated_keys.insert(key.into());
         for location in locations.split_off(1).into_iter().filter(|_| is_first_visit) {
             let (directory, name) = split_path(&location);
@@ -212,10 +229,16 @@ impl Scanner<'_> {
         let inherited_file = self.inherited_files.iter().find(|file| file.prefix == prefix);
         let own_rules =
             own_rules.or_else(|| Some(parse_inherited_file(inherited_file?, rules))).transpose()?;
+        let RecordedDirectory { files, directory_keys } =
+            self.workspace.state.list_directory(key)?;
+        let is_seen = files.iter().map(|_| AtomicBool::new(false)).collect();
+        let visit = Arc::new(Visit { is_seen, directory_keys });
+        let visit = self.visits.lock().entry(key.into()).or_insert(visit).clone();
         let scope = DirectoryScope {
             location,
             key,
-            range: self.workspace.state.find_range(&key_prefix),
+            records: &files,
+            visit: &visit,
             rules: own_rules.as_ref().or(rules),
             is_selected: self.selection.contains(key),
         };
@@ -227,7 +250,8 @@ impl Scanner<'_> {
     /// Visits the `DIRECTORY_MARKER` of a directory that is empty, or whose marker is tracked.
     fn scan_marker(&self, scope: &DirectoryScope, entries: &[Entry]) -> Result<()> {
         let is_new = entries.is_empty() && !self.obsolete_directories.contains(scope.key);
-        if (is_new || self.workspace.state.has_tracked_marker(scope.key)?)
+        let marker = scope.find_record(&join_path(scope.key, DIRECTORY_MARKER))?;
+        if (is_new || marker.is_some_and(|(_, summary)| summary.is_tracked))
             && entries.iter().all(|entry| entry.name != DIRECTORY_MARKER)
         {
             self.scan_file(scope, DIRECTORY_MARKER.as_ref(), None)?;
@@ -282,8 +306,7 @@ impl Scanner<'_> {
         {
             return Ok(());
         }
-        let index = state.find_index(&key, scope.range.clone());
-        let summary = index.map(|index| state.get_summary(index)).transpose()?;
+        let (index, summary) = scope.find_record(&key)?.unzip();
         let get_location = || join_path(scope.location, &text);
         let is_tracked = summary.is_some_and(|summary| summary.is_tracked);
         if !is_tracked && entry.is_some() && self.skip_ignored(scope, &text, &key, Kind::File) {
@@ -307,7 +330,7 @@ impl Scanner<'_> {
         else {
             return Ok(());
         };
-        if index.is_some_and(|index| self.is_seen[index].swap(true, Ordering::Relaxed)) {
+        if index.is_some_and(|index| scope.visit.is_seen[index].swap(true, Ordering::Relaxed)) {
             let is_ignored = || self.is_ignored_entry(scope, &key, Kind::File);
             let locator = &mut Locator::new(&*self.workspace.files);
             return self.find_only_file(locator, &key, is_ignored).map(drop);
@@ -334,31 +357,44 @@ impl Scanner<'_> {
         Ok(())
     }
 
-    /// Adds the files that the walk did not see: deleted, or inside an ignored directory. A file
-    /// in an unreadable directory or in another workspace is a failure, never a deletion.
-    fn add_unseen_files(&self) -> Result<()> {
-        let state = &self.workspace.state;
-        let mut locator = Locator::new(&*self.workspace.files);
-        for index in state.find_range("") {
-            if self.is_seen[index].load(Ordering::Relaxed) {
-                continue;
-            }
-            let (key, summary) = (state.get_key(index), state.get_summary(index)?);
-            if !(summary.is_tracked || summary.is_marked) || !self.selection.contains(key) {
-                continue;
-            }
-            let file = state.get_file(index)?;
-            match if summary.is_tracked {
-                self.find_only_file(&mut locator, key, || true)
-            } else {
-                Ok(None)
-            } {
-                Ok(location) => {
-                    let candidate = Candidate { key: key.into(), file, location, size: None };
-                    self.scan.lock().candidates.push(candidate);
+    /// Adds the files below `directory_key` that the walk did not see: deleted, or inside an ignored
+    /// directory.
+    fn add_unseen_files(&self, locator: &mut Locator, directory_key: &str) -> Result<()> {
+        let (state, visit) = (&self.workspace.state, self.visits.lock().remove(directory_key));
+        let Some(Visit { is_seen, directory_keys }) = visit.as_deref() else {
+            let selected = self.selection.intersect(&Selection::from_iter([directory_key.into()]));
+            return state.iterate_selection(&selected).try_for_each(|record| match record? {
+                record if record.get_key() == directory_key => Ok(()),
+                record => self.add_unseen_file(locator, &record),
+            });
+        };
+        let is_unseen = |is_seen: &AtomicBool| !is_seen.load(Ordering::Relaxed);
+        if is_seen.iter().any(is_unseen) {
+            for (record, is_seen) in state.list_directory(directory_key)?.files.iter().zip(is_seen)
+            {
+                if is_unseen(is_seen) && self.selection.contains(record.get_key()) {
+                    self.add_unseen_file(locator, record)?;
                 }
-                Err(error) => self.add_failure(&file.path, &error),
             }
+        }
+        let mut selected_keys = directory_keys.iter().filter(|key| self.selection.intersects(key));
+        selected_keys.try_for_each(|key| self.add_unseen_files(locator, key))
+    }
+
+    /// A file in an unreadable directory or in another workspace is a failure, never a deletion.
+    fn add_unseen_file(&self, locator: &mut Locator, record: &FileRecord) -> Result<()> {
+        let (key, summary) = (record.get_key(), record.get_summary()?);
+        let location = match summary {
+            FileSummary { is_tracked: true, .. } => self.find_only_file(locator, key, || true),
+            FileSummary { is_marked: true, .. } => Ok(None),
+            _ => return Ok(()),
+        };
+        match location {
+            Ok(location) => {
+                let (key, file) = record.to_entry()?;
+                self.scan.lock().candidates.push(Candidate { key, file, location, size: None });
+            }
+            Err(error) => self.add_failure(summary.path, &error),
         }
         Ok(())
     }
@@ -404,12 +440,12 @@ fn run_scanner(
         pinned_rules,
         aliases: state.get_or_default(setting::ALIASES)?,
         obsolete_directories: state.get_or_default(setting::OBSOLETE_DIRECTORIES)?,
-        is_seen: (0..state.find_range("").end).map(|_| AtomicBool::new(false)).collect(),
+        visits: Mutex::default(),
         scan: Mutex::default(),
         unversioned,
     };
     scanner.scan_root(&scanner.inherited_files, None)?;
-    scanner.add_unseen_files()?;
+    scanner.add_unseen_files(&mut Locator::new(&*workspace.files), "")?;
     let mut scan = scanner.scan.into_inner();
     scan.candidates.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
     scan.candidates.dedup_by(|second, first| {

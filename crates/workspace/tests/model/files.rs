@@ -9,7 +9,7 @@ use std::sync::Arc;
 use deltastore_client::{FileStat, Result, UploadInput};
 use deltastore_workspace::{
     DIRECTORY_MARKER, Entry, FileMode, FileState, FileValue, Hasher, Installation, Kind, LocalFile,
-    StateFile, WorkingCopy,
+    PageFile, StateFile, WorkingCopy,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -78,6 +78,7 @@ pub struct MemoryFiles {
     pub injector: Arc<Injector>,
     tree: Mutex<Tree>,
     state: Mutex<Vec<u8>>,
+    pages: Mutex<HashMap<u64, Arc<MemoryPages>>>,
 }
 
 impl MemoryFiles {
@@ -90,6 +91,7 @@ impl MemoryFiles {
             injector: Arc::default(),
             tree: Mutex::default(),
             state: Mutex::default(),
+            pages: Mutex::default(),
         }
     }
 
@@ -142,18 +144,60 @@ impl StateFile for MemoryFiles {
         &self.root
     }
 
+    /// Every few commands write pages.
+    fn get_log_bytes_max(&self) -> usize {
+        2000
+    }
+
     fn read_bytes(&self) -> io::Result<Vec<u8>> {
         Ok(self.state.lock().clone())
     }
 
-    fn write_tail(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
+    fn write_tail(&self, offset: usize, bytes: &[u8], _: bool) -> io::Result<()> {
         self.injector.start_action().map_err(io::Error::other)?;
         self.state.lock().splice(offset.., bytes.iter().copied());
         Ok(())
     }
 
     fn replace_bytes(&self, bytes: &[u8]) -> io::Result<()> {
-        self.write_tail(0, bytes)
+        self.write_tail(0, bytes, true)
+    }
+
+    fn open_pages(&self, id: u64) -> io::Result<Arc<dyn PageFile>> {
+        Ok(self.pages.lock().get(&id).ok_or(io::ErrorKind::NotFound)?.clone())
+    }
+
+    fn create_pages(&self, id: u64) -> io::Result<Arc<dyn PageFile>> {
+        Ok(self.pages.lock().entry(id).or_default().clone())
+    }
+
+    fn remove_pages(&self, is_obsolete: &dyn Fn(u64) -> bool) {
+        self.pages.lock().retain(|id, _| !is_obsolete(*id));
+    }
+}
+
+#[derive(Default)]
+struct MemoryPages(Mutex<Vec<u8>>);
+
+impl PageFile for MemoryPages {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.lock().len() as u64)
+    }
+
+    fn is_shared(&self) -> io::Result<bool> {
+        Ok(false)
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        io::Read::read_exact(&mut &self.0.lock()[offset as usize..], buffer)
+    }
+
+    fn append_bytes(&self, bytes: &[u8]) -> io::Result<()> {
+        io::Write::write_all(&mut *self.0.lock(), bytes)
+    }
+
+    fn sync_bytes(&self) -> io::Result<()> {
+        Ok(())
     }
 }
 

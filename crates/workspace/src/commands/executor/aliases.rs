@@ -56,12 +56,12 @@ fn add_aliases<'a>(
             || Ok::<_, Error>(find_recorded_name(&workspace.state, &key)?.map(|pair| pair.0));
         if let Some(local_name) = locations.iter().map(|l| get_name(l)).find(|n| *n != name) {
             let is_renamed = locations.len() == 1
-                && find_recorded()?.is_some_and(|recorded| !has_same_case(recorded, local_name));
+                && find_recorded()?.is_some_and(|recorded| !has_same_case(&recorded, local_name));
             if !(is_renamed && keeps_renames) {
                 aliases.insert(key, Some(local_name.into()));
             }
         } else if locations.is_empty() && key.ends_with('/') {
-            let first_name = find_recorded()?.unwrap_or(name);
+            let first_name = find_recorded()?.unwrap_or_else(|| name.into());
             if *new_names.entry(key.clone()).or_insert(first_name) != name {
                 aliases.insert(key, None);
             }
@@ -80,11 +80,8 @@ pub fn record_aliases(
     let mut aliases = previous.clone().unwrap_or_default();
     if previous.is_none() {
         // Format 1 never renamed directories, so no difference is a rename by the user.
-        let summaries =
-            workspace.state.find_range("").map(|index| workspace.state.get_summary(index));
-        let summaries = summaries.collect::<Result<Vec<_>>>()?;
-        let paths = summaries.iter().filter(|summary| summary.is_tracked).map(|s| s.path);
-        add_aliases(workspace, &mut aliases, paths, false)?;
+        let files = workspace.state.list_files(&Selection::select_all(), |file| file.is_tracked)?;
+        add_aliases(workspace, &mut aliases, files.iter().map(|(_, file)| &*file.path), false)?;
     }
     let paths = update.list_tracked_paths().chain(other_paths.iter().copied());
     add_aliases(workspace, &mut aliases, paths, true)?;
@@ -118,9 +115,9 @@ pub fn rename_aliases(
         };
         let is_alias = |location: &String| alias.as_ref().is_none_or(|a| a == get_name(location));
         if locations.iter().any(|l| get_name(l) != name) && locations.iter().any(is_alias) {
-            planned.push((key, name.to_owned(), locations));
+            planned.push((key, name.clone(), locations));
         }
-        aliases.extend((!is_only_name).then(|| (key.clone(), Some(name.into()))));
+        aliases.extend((!is_only_name).then(|| (key.clone(), Some(name))));
     }
     // After a kill, a directory whose files disagree may have either name.
     let mut intention = Update::default();

@@ -9,6 +9,7 @@ use deltastore_model::fold_path;
 use crate::names::IGNORE_FILE;
 use crate::paths::{join_path, split_path};
 use crate::plan::{Plan, Write};
+use crate::state::records::FileRecord;
 use crate::state::setting::PatternFile;
 use crate::state::{Update, setting};
 use crate::working_copy::ignore::{IgnoreRules, PATTERN_FILE_BYTES_MAX};
@@ -30,12 +31,14 @@ pub fn retain_ignore_files(workspace: &Workspace, update: &mut Update, plan: &Pl
         let directory = join_path(split_path(key).0, "");
         let Some(local) = local.as_ref().filter(|_| !directory.is_empty()) else { continue };
         let is_moved = additions.iter().any(|write| write.value == Some(local.value));
-        let is_absent = |index| {
-            removed_keys.contains(state.get_key(index))
-                || state.get_flags(index).is_ok_and(|(is_tracked, _)| !is_tracked)
+        let is_absent = |record: Result<FileRecord>| {
+            record.is_ok_and(|record| {
+                removed_keys.contains(record.get_key())
+                    || record.get_summary().is_ok_and(|summary| !summary.is_tracked)
+            })
         };
         // A file that cannot be read or parsed has failed every save, and must not fail its removal.
-        if (is_moved || state.find_range(&directory).all(is_absent))
+        if (is_moved || state.iterate_records(&directory).all(is_absent))
             && let Ok(content) = files.read_file(&local.location, PATTERN_FILE_BYTES_MAX)
             && IgnoreRules::parse(&content, "", None).is_ok()
         {

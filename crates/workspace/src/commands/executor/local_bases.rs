@@ -5,15 +5,19 @@ use std::collections::HashMap;
 
 use deltastore_client::{LocalBase, VersionReference};
 use deltastore_model::Content;
-use rayon::prelude::*;
 
 use crate::commands::save::bases::get_regular_content;
 use crate::plan::Write;
 use crate::similarity::get_file_type;
+use crate::state::file::FileSummary;
+use crate::state::records::FileRecord;
 use crate::workspace::Workspace;
 
 /// A smaller file is downloaded in less time than it would wait for another.
 const DEFERRED_BYTES_MIN: u64 = 64 << 10;
+
+/// A base that is too small for the state's index is searched in this many pages around an addition.
+const NEARBY_PAGE_COUNT: usize = 128;
 
 /// The result of `StorageKey::get_suffix`.
 type KeySuffix = [u8; 6];
@@ -66,68 +70,69 @@ fn group_additions<'a>(
     groups
 }
 
-/// The working files that can be bases, as indexes in the state.
+/// The working files that can be bases.
 struct Relatives<'a> {
     workspace: &'a Workspace,
     written: HashMap<&'a str, &'a Write>,
-    by_suffix: HashMap<KeySuffix, Vec<usize>>,
-    by_content: HashMap<Content, usize>,
+    /// Each list is in key order.
+    by_suffix: HashMap<KeySuffix, Vec<FileRecord<'a>>>,
+    by_content: HashMap<Content, FileRecord<'a>>,
 }
 
 impl<'a> Relatives<'a> {
+    /// A record that cannot be read is no base.
     fn new(
         workspace: &'a Workspace,
         writes: &'a [Write],
-        is_selected: impl Fn(&KeySuffix) -> bool + Sync,
+        groups: &HashMap<KeySuffix, Vec<Addition>>,
     ) -> Self {
         let state = &workspace.state;
-        let describe_file = |index| {
-            let base = state.get_base(index).ok()?.1?;
-            let (suffix, content) =
-                (base.storage_key.get_suffix(), get_regular_content(base.value)?);
-            is_selected(&suffix).then_some((index, suffix, content))
-        };
-        let files: Vec<_> =
-            state.find_range("").into_par_iter().filter_map(describe_file).collect();
         let written = writes.iter().map(|write| (&*write.key, write)).collect();
         let (by_suffix, by_content) = Default::default();
         let mut relatives = Self { workspace, written, by_suffix, by_content };
-        for (index, suffix, content) in files {
-            if relatives.is_kept(index) {
-                relatives.by_suffix.entry(suffix).or_default().push(index);
-                relatives.by_content.insert(content, index);
-            }
+        let keys = groups.values().flatten().map(|addition| addition.key).collect();
+        let nearby = state.iterate_nearby(keys, NEARBY_PAGE_COUNT).into_iter().flatten();
+        let indexed = groups.keys().flat_map(|suffix| state.iterate_key_suffix(suffix));
+        let describe_file = |record: FileRecord<'a>| {
+            let base = record.get_base().ok()?.1?;
+            let (suffix, content) =
+                (base.storage_key.get_suffix(), get_regular_content(base.value)?);
+            (groups.contains_key(&suffix) && relatives.is_kept(&record))
+                .then_some((record, suffix, content))
+        };
+        let mut files = Vec::from_iter(nearby.chain(indexed).flatten().filter_map(describe_file));
+        files.sort_by(|left, right| left.0.compare_key(right.0.get_key()));
+        for (record, suffix, content) in files {
+            relatives.by_suffix.entry(suffix).or_default().push(record.clone());
+            relatives.by_content.insert(content, record);
         }
         relatives
     }
 
     /// A file that gets another version may still be read first.
-    fn is_kept(&self, index: usize) -> bool {
-        let write = self.written.get(self.workspace.state.get_key(index));
+    fn is_kept(&self, record: &FileRecord) -> bool {
+        let write = self.written.get(record.get_key());
         write.is_none_or(|write| write.value.is_some() && write.local.is_some())
     }
 
     /// Returns the file with the storage key of `addition` that has the most similar path.
-    fn find_nearest(&self, addition: &Addition) -> Option<usize> {
-        let state = &self.workspace.state;
-        let indexes = self.by_suffix.get(&addition.version.storage_key.get_suffix())?;
+    fn find_nearest(&self, addition: &Addition) -> Option<&FileRecord<'a>> {
+        let records = self.by_suffix.get(&addition.version.storage_key.get_suffix())?;
         let (earlier, later) =
-            indexes.split_at(indexes.partition_point(|&i| state.get_key(i) < addition.key));
-        let neighbors = [later.first(), earlier.last()].into_iter().flatten().copied();
-        neighbors.max_by_key(|&index| addition.rate_similarity(state.get_key(index)))
+            records.split_at(records.partition_point(|record| record.get_key() < addition.key));
+        let neighbors = [later.first(), earlier.last()].into_iter().flatten();
+        neighbors.max_by_key(|record| addition.rate_similarity(record.get_key()))
     }
 
     /// Returns the file before `addition`, if it has the same type. The state may have its storage
     /// key as an earlier release or another token showed it.
-    fn find_predecessor(&self, addition: &Addition) -> Option<usize> {
-        let state = &self.workspace.state;
-        let index = state.find_range(addition.key).start.checked_sub(1)?;
-        let has_type = addition.rate_similarity(state.get_key(index)).0;
-        (has_type && self.is_kept(index)).then_some(index)
+    fn find_predecessor(&self, addition: &Addition) -> Option<FileRecord<'a>> {
+        let record = self.workspace.state.find_previous_record(addition.key).ok()??;
+        (addition.rate_similarity(record.get_key()).0 && self.is_kept(&record)).then_some(record)
     }
 
-    fn create_base(&self, index: usize) -> Option<DownloadBase> {
-        let (path, base) = self.workspace.state.get_base(index).ok()?;
+    fn create_base(&self, record: &FileRecord) -> Option<DownloadBase> {
+        let (FileSummary { path, .. }, base) = record.get_base().ok()?;
         get_regular_content(base?.value)?;
         let version = self.workspace.prefix.create_reference(path, base).ok()??;
         Some(DownloadBase::Local(LocalBase { file: self.workspace.files.get_path(path), version }))
@@ -145,7 +150,8 @@ impl<'a> Relatives<'a> {
                 write_index: base.write_index,
                 round: round + 1,
             };
-            let equal_base = self.by_content.get(&content).and_then(|&i| self.create_base(i));
+            let equal_base =
+                self.by_content.get(&content).and_then(|record| self.create_base(record));
             if let Some(base) = equal_base.or_else(|| equal.get(&content).map(defer)) {
                 bases.push((addition.write_index, base));
                 continue;
@@ -155,13 +161,12 @@ impl<'a> Relatives<'a> {
             let earlier = sequence.get(sequence.len() & sequence.len().wrapping_sub(1));
             let nearest = self.find_nearest(addition);
             let is_nearer = |(base, _): &&(&Addition, u32)| {
-                let rate = |index| addition.rate_similarity(self.workspace.state.get_key(index));
+                let rate = |record: &FileRecord| addition.rate_similarity(record.get_key());
                 is_large && Some(addition.rate_similarity(base.key)) >= nearest.map(rate)
             };
-            let base = earlier
-                .filter(is_nearer)
-                .map(defer)
-                .or_else(|| self.create_base(nearest.or_else(|| self.find_predecessor(addition))?));
+            let base = earlier.filter(is_nearer).map(defer).or_else(|| {
+                self.create_base(&nearest.cloned().or_else(|| self.find_predecessor(addition))?)
+            });
             if is_large {
                 let round = base.as_ref().map_or(0, DownloadBase::get_round);
                 sequence.push((addition, round));
@@ -192,6 +197,6 @@ pub fn find_download_bases(
     if groups.is_empty() {
         return HashMap::new();
     }
-    let relatives = Relatives::new(workspace, writes, |suffix| groups.contains_key(suffix));
+    let relatives = Relatives::new(workspace, writes, &groups);
     groups.into_values().flat_map(|additions| relatives.choose_bases(additions)).collect()
 }

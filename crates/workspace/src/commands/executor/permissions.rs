@@ -40,11 +40,12 @@ pub fn update_moved_permissions<'a>(
     let is_affected =
         |key: &&str| rules.is_lockable(prefix, key) || old_rules.is_lockable(prefix, key);
     let (mut update, locks) = (Update::default(), state.get_locks()?);
+    let all_keys = if current == applied { Vec::new() } else { state.list_keys("")? };
     let mut keys: BTreeSet<&str> = keys.into_iter().filter(is_affected).collect();
     keys.extend(renames.iter().filter(|(old, _)| is_affected(old)).map(|(_, new)| new));
     if current != applied {
         update.put_setting(setting::APPLIED_PATTERNS, &current);
-        keys.extend(state.find_range("").map(|index| state.get_key(index)).filter(is_affected));
+        keys.extend(all_keys.iter().map(String::as_str).filter(is_affected));
     }
     let files = keys.into_iter().map(|key| Ok((key.into(), state.find_file(key, key)?)));
     for WorkingFile { key, file, local } in
@@ -65,5 +66,5 @@ pub fn update_moved_permissions<'a>(
             update.put_file(&key, &FileState { stat: is_valid.then_some(stat), ..file });
         }
     }
-    workspace.state.commit_update(update)
+    workspace.state.commit_deferred(update)
 }

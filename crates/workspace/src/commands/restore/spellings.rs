@@ -24,8 +24,8 @@ pub fn list_former_spellings(
     let (mut changed_keys, mut counts) =
         (BTreeSet::new(), BTreeMap::<_, BTreeMap<_, usize>>::new());
     for path in paths {
-        let current = state.find_tracked_path(&fold_path(path))?.unwrap_or(path);
-        for (former, current) in list_prefixes(path).zip(list_prefixes(current)) {
+        let current = state.find_tracked_path(&fold_path(path))?.unwrap_or_else(|| path.clone());
+        for (former, current) in list_prefixes(path).zip(list_prefixes(&current)) {
             let (key, name) = (fold_path(former.trim_end_matches('/')), get_name(former));
             if !has_same_case(name, get_name(current)) && selection.contains(&key) {
                 changed_keys.insert(key.clone());

@@ -1,16 +1,19 @@
 //! Chooses the content that each new file of a change is stored against: an equal or similar file of
 //! the workspace, or of the change itself. The choice shows in no history.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use deltastore_client::{BaseTrial, Result, VersionReference};
+use deltastore_client::{BaseTrial, Error, Result, VersionReference};
 use deltastore_model::{Content, ErrorCode, StorageKey, fold_path};
 use rayon::prelude::*;
 
 use crate::remote::depot::Depot;
 use crate::similarity::{Outline, find_similar_files, get_file_type};
-use crate::state::file::{FileMode, FileValue};
+use crate::state::State;
+use crate::state::file::{FileMode, FileSummary, FileValue};
+use crate::state::indexes::INDEXED_BYTES_MIN;
 use crate::state::pending::PendingEntry;
+use crate::state::records::FileRecord;
 use crate::workspace::Workspace;
 
 /// A smaller file takes only an equal one as its base.
@@ -24,10 +27,14 @@ const STORAGE_KEY_BYTES_MAX: u64 = 16 << 30;
 const COUNTED_BYTES_MIN: u64 = 2 << 20;
 /// The longest sequence of bases within one change. Each costs a round trip between sites.
 const UNSAVED_DEPTH_MAX: usize = 8;
+/// A base that is too small for the state's index is searched in this many pages around a new file,
+/// and in `PAGE_COUNT_PER_FILE` more for each new file of the change.
+const NEARBY_PAGE_COUNT: usize = 128;
+const PAGE_COUNT_PER_FILE: usize = 16;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Origin {
-    /// The version of the file with this index in the state.
+    /// The version of the file with this index in `Search::records`.
     State(usize),
     /// The content of the entry with this index.
     Entry(usize),
@@ -46,46 +53,69 @@ pub fn get_regular_content(value: Option<FileValue>) -> Option<Content> {
     Some(value.content).filter(|content| content.size > 0)
 }
 
+/// Returns the versions near the new files of `entries`, and the large ones with a similar size, in
+/// key order.
+fn list_related_records<'a>(
+    state: &'a State,
+    entries: &[PendingEntry],
+    keys: &[String],
+) -> Result<Vec<FileRecord<'a>>> {
+    let new_entries = entries.iter().zip(keys).filter(|(entry, _)| entry.origin.is_none());
+    let (keys, contents): (Vec<_>, HashSet<_>) = new_entries
+        .filter_map(|(entry, key)| Some((key.as_str(), get_regular_content(entry.value)?)))
+        .unzip();
+    let large_keys = entries.iter().filter(|entry| {
+        entry.origin.is_none() && entry.value.is_some_and(|v| v.content.size >= SIMILAR_BYTES_MIN)
+    });
+    let large_keys = Vec::from_iter(large_keys.map(|entry| fold_path(&entry.path)));
+    let types: HashSet<_> = large_keys.iter().map(|key| get_file_type(key)).collect();
+    let mut records = BTreeMap::new();
+    let mut add_record = |record: Result<FileRecord<'a>>| {
+        let record = record?;
+        let content = get_regular_content(record.get_base()?.1.and_then(|base| base.value));
+        let has_type = || types.contains(get_file_type(record.get_key()));
+        if content
+            .is_some_and(|c| contents.contains(&c) || c.size >= SIMILAR_BYTES_MIN && has_type())
+        {
+            records.insert(record.get_key().to_owned(), record);
+        }
+        Ok::<_, Error>(())
+    };
+    let page_count = NEARBY_PAGE_COUNT + PAGE_COUNT_PER_FILE * keys.len();
+    state.iterate_nearby(keys, page_count)?.try_for_each(&mut add_record)?;
+    for &content in contents.iter().filter(|content| content.size >= INDEXED_BYTES_MIN) {
+        state.iterate_similar_sizes(content)?.try_for_each(&mut add_record)?;
+    }
+    Ok(records.into_values().collect())
+}
+
 struct Search<'a> {
     workspace: &'a Workspace,
     entries: &'a [PendingEntry],
+    records: &'a [FileRecord<'a>],
     /// In order of their keys.
     files: Vec<KnownFile<'a>>,
 }
 
 impl<'a> Search<'a> {
-    /// Collects the entries, and the versions that have the content or the type of a new file.
     fn new(
         workspace: &'a Workspace,
         entries: &'a [PendingEntry],
         keys: &'a [String],
-    ) -> Result<Self> {
+        records: &'a [FileRecord<'a>],
+    ) -> Self {
         let describe_entry = |(index, entry): (usize, &PendingEntry)| {
             let content = get_regular_content(entry.value)?;
             Some(KnownFile { key: &keys[index], content, origin: Origin::Entry(index) })
         };
-        let files = entries.iter().enumerate().filter_map(describe_entry).collect();
-        let mut search = Self { workspace, entries, files };
-        let new_files = || search.files.iter().filter(|file| search.is_new(file));
-        let contents: HashSet<_> = new_files().map(|file| file.content).collect();
-        let large_files = new_files().filter(|file| file.content.size >= SIMILAR_BYTES_MIN);
-        let types: HashSet<_> = large_files.map(|file| get_file_type(file.key)).collect();
-        let state = &workspace.state;
-        // A record that is not valid has already failed the scan.
-        let describe_version = |index| {
-            let content = get_regular_content(state.get_base(index).ok()?.1?.value)?;
-            let key = state.get_key(index);
-            let is_candidate =
-                content.size >= SIMILAR_BYTES_MIN && types.contains(get_file_type(key));
-            (is_candidate || contents.contains(&content)).then_some(KnownFile {
-                key,
-                content,
-                origin: Origin::State(index),
-            })
+        let describe_version = |(index, record): (usize, &'a FileRecord)| {
+            let content = get_regular_content(record.get_base().ok()?.1?.value)?;
+            Some(KnownFile { key: record.get_key(), content, origin: Origin::State(index) })
         };
-        search.files.par_extend(state.find_range("").into_par_iter().filter_map(describe_version));
-        search.files.par_sort_by_key(|file| file.key);
-        Ok(search)
+        let mut files = Vec::from_iter(entries.iter().enumerate().filter_map(describe_entry));
+        files.extend(records.iter().enumerate().filter_map(describe_version));
+        files.par_sort_by_key(|file| file.key);
+        Self { workspace, entries, records, files }
     }
 
     fn is_new(&self, file: &KnownFile) -> bool {
@@ -102,7 +132,7 @@ impl<'a> Search<'a> {
         let prefix = &self.workspace.prefix;
         match file.origin {
             Origin::State(index) => {
-                let (path, base) = self.workspace.state.get_base(index)?;
+                let (FileSummary { path, .. }, base) = self.records[index].get_base()?;
                 Ok((path, prefix.create_reference(path, base)?.expect("the version has content")))
             }
             Origin::Entry(index) => {
@@ -173,13 +203,20 @@ fn refer_to_entry(
 struct KeySizes(HashMap<StorageKey, u64>);
 
 impl KeySizes {
-    fn measure(workspace: &Workspace, keys: HashSet<StorageKey>) -> Self {
-        let (state, mut sizes) = (&workspace.state, Self(HashMap::new()));
-        let bases = state.find_range("").into_par_iter().filter_map(|i| state.get_base(i).ok()?.1);
-        for base in bases.filter(|base| keys.contains(&base.storage_key)).collect::<Vec<_>>() {
-            sizes.add_file(base.storage_key, base.value.map_or(0, |value| value.content.size));
+    /// Counts the large files, and the small ones near `file_keys`.
+    fn measure(state: &State, keys: HashSet<StorageKey>, file_keys: Vec<&str>) -> Result<Self> {
+        let suffixes = HashSet::<_>::from_iter(keys.iter().map(|key| key.get_suffix()));
+        let indexed = suffixes.iter().flat_map(|suffix| state.iterate_key_suffix(suffix));
+        let (mut sizes, mut counted) = (Self(HashMap::new()), HashSet::new());
+        for record in state.iterate_nearby(file_keys, NEARBY_PAGE_COUNT)?.chain(indexed) {
+            let record = record?;
+            if let Some(base) = record.get_base()?.1.filter(|base| keys.contains(&base.storage_key))
+                && counted.insert(record.get_key().to_owned())
+            {
+                sizes.add_file(base.storage_key, base.value.map_or(0, |value| value.content.size));
+            }
         }
-        sizes
+        Ok(sizes)
     }
 
     fn add_file(&mut self, key: StorageKey, size: u64) {
@@ -208,7 +245,8 @@ async fn find_bases(
     entries: &[PendingEntry],
 ) -> Result<Vec<(usize, VersionReference)>> {
     let keys = entries.par_iter().map(|entry| fold_path(&entry.path)).collect::<Vec<_>>();
-    let search = Search::new(workspace, entries, &keys)?;
+    let records = list_related_records(&workspace.state, entries, &keys)?;
+    let search = Search::new(workspace, entries, &keys, &records);
     let files = &search.files;
     let mut targets =
         Vec::from_iter((0..files.len()).filter(|&index| search.is_new(&files[index])));
@@ -229,10 +267,8 @@ async fn find_bases(
         choices.insert(index, Choice { reference, depth, root: None });
     }
     let used_keys: HashSet<_> = choices.values().map(|base| base.reference.storage_key).collect();
-    let mut sizes = match used_keys.is_empty() {
-        true => KeySizes(HashMap::new()),
-        false => KeySizes::measure(workspace, used_keys),
-    };
+    let base_keys = choices.keys().map(|&index| files[index].key).collect();
+    let mut sizes = KeySizes::measure(&workspace.state, used_keys, base_keys)?;
     // Most new files neither have nor are a base.
     targets.retain(|target| {
         similar.contains_key(target)

@@ -38,7 +38,8 @@ pub fn record_pending_checks(
         checks.colliding_keys.extend(colliding_keys);
         checks.renamed_keys.extend(renames.map(|(old_key, _)| old_key));
     })?;
-    workspace.state.commit_update(update)
+    // It becomes durable with the pending save.
+    workspace.state.commit_deferred(update)
 }
 
 /// Reports the conflicts of a file with a directory that this save or an interrupted one has caused.
@@ -60,7 +61,7 @@ pub fn clear_pending_checks(workspace: &mut Workspace) -> Result<()> {
     workspace.state.change_setting(&mut update, setting::PENDING_CHECKS, |checks| {
         *checks = Default::default()
     })?;
-    workspace.state.commit_update(update)
+    workspace.state.commit_deferred(update)
 }
 
 /// For a save that found nothing to store: makes the saved lockable files read-only, and reports the
@@ -74,14 +75,17 @@ pub fn repeat_final_steps(
     let state = &workspace.state;
     let Some(change) = state.get_locks()?.saved_change else { return Ok(()) };
     let is_repeated = |head: &Head| head.change == Some(change) && *head.message == *message;
-    for (_, file) in state.list_files(selection, |summary| summary.is_marked)? {
+    for (_, file) in state.list_marked_files(selection)? {
         if is_conflict(&file.shown_heads) && file.shown_heads.iter().any(is_repeated) {
             report.conflicts.push(Conflict::new(&file.path, &file.shown_heads, file.get_base_id()));
         }
     }
     let keys = match state.get_checkpoint()? {
         Some(checkpoint) => checkpoint.moved_keys,
-        None => state.find_range("").map(|index| state.get_key(index).into()).collect(),
+        None => {
+            let records = state.iterate_selection(selection);
+            records.map(|record| Ok(record?.get_key().into())).collect::<Result<_>>()?
+        }
     };
     update_permissions(
         workspace,

@@ -135,6 +135,16 @@ async fn send_change(
     }
 }
 
+/// Starts to make the working files of `save` durable. That must end before their versions are
+/// recorded: after a power loss, a file that lacks saved bytes would look like an edit.
+fn start_flush(workspace: &Workspace, save: &PendingSave) -> impl Future<Output = ()> + use<> {
+    let entries = save.entries.iter();
+    let locations = entries.map(|entry| entry.local.as_ref().map_or(&entry.path, |l| &l.location));
+    let (files, locations) = (workspace.files.clone(), Vec::from_iter(locations.cloned()));
+    let flush_files = move || files.flush_files(locations.iter().map(String::as_str).collect());
+    deltastore_system::join_task(tokio::task::spawn_blocking(flush_files))
+}
+
 /// Saves `save` as one change and records its versions.
 pub async fn submit_change(
     workspace: &mut Workspace,
@@ -143,11 +153,7 @@ pub async fn submit_change(
     is_forced: bool,
     report: &mut SaveReport,
 ) -> Result<()> {
-    // After a power loss, a file that lacks saved bytes would look like an edit. A failing disk must not
-    // prevent the save.
-    let entries = save.entries.iter();
-    let locations = entries.map(|entry| entry.local.as_ref().map_or(&entry.path, |l| &l.location));
-    workspace.files.flush_files(locations.map(String::as_str).collect());
+    let flush = start_flush(workspace, &save);
     let mut update = Update::default();
     update.put_setting(setting::PENDING_SAVE, &save);
     let locks = workspace.state.get_locks()?;
@@ -158,7 +164,9 @@ pub async fn submit_change(
     update.put_setting(setting::PENDING_PREDECESSORS, &predecessors);
     workspace.state.commit_update(update)?;
     let releases = select_releases(workspace, &save)?;
-    match send_change(workspace, depot, &save, is_forced).await {
+    let result = send_change(workspace, depot, &save, is_forced).await;
+    flush.await;
+    match result {
         Ok(versions) => {
             let add_user = |(key, grant)| (key, grant, versions[0].version.author.clone());
             report.sent_releases.extend(releases.into_iter().map(add_user));
@@ -202,6 +210,7 @@ pub async fn settle_pending_save(
         is_repeated &= local.as_ref().is_ok_and(|local| get_local_value(local) == entry.value);
         entry.local = local.ok().flatten();
     }
+    start_flush(workspace, &save).await;
     let mut refusal = None;
     if is_repeated {
         match send_change(workspace, depot, &save, is_forced).await {
@@ -244,6 +253,7 @@ pub async fn record_stored_save(
     let Ok(Some(versions)) = find_saved_versions(workspace, depot, &save).await else {
         return Ok(());
     };
+    start_flush(workspace, &save).await;
     record_versions(workspace, depot, save, versions, &mut SaveReport::default()).await
 }
 
@@ -423,7 +433,8 @@ async fn record_versions(
     record_aliases(workspace, &mut update, &[])?;
     update.remove_setting(setting::PENDING_SAVE);
     update.remove_setting(setting::PENDING_GRANTS);
-    workspace.state.commit_update(update)
+    // If a power loss undoes this, the next command finds the pending save stored.
+    workspace.state.commit_deferred(update)
 }
 
 fn report_unknown_outcome(cause: &Error) -> Error {

@@ -53,7 +53,7 @@ pub fn explain_unmatched_paths(
     scope: &Scope<'_>,
     heads: &HeadsByKey,
 ) -> Result<Vec<Failure>> {
-    let mut failures = find_unmatched_paths(state, scope.selection, heads.keys());
+    let mut failures = find_unmatched_paths(state, scope.selection, heads.keys())?;
     for key in scope.selection.list_roots().filter(|key| !scope.included.intersects(key)) {
         // The sync removes an excluded file that an earlier one had to keep.
         if !key.is_empty()

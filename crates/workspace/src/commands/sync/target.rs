@@ -253,7 +253,7 @@ async fn fetch_tree(
         // The heads that the state has of these files may be others, or in another order.
         let marked = match checkpoint.cursors.is_empty() {
             true => Vec::new(),
-            false => state.list_files(scope.selection, |summary| summary.is_marked)?,
+            false => state.list_marked_files(scope.selection)?,
         };
         let keys = checkpoint.moved_keys.iter().chain(marked.iter().map(|(key, _)| key));
         let read_file =
