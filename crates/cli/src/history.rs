@@ -38,7 +38,7 @@ pub enum Command {
     /// Create and list immutable manifests of one version per path
     #[command(subcommand)]
     Tag(tag::TagCommand),
-    /// Create a release line in another prefix
+    /// Create and list branches, such as release lines
     #[command(subcommand)]
     Branch(branch::BranchCommand),
 }

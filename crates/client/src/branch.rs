@@ -1,39 +1,26 @@
-//! Branches: copies of a tree under another prefix, which store no content.
-//!
-//! Before its first change, a run claims the destination for its source and revision. So every run
-//! copies the same tree, at any site and however far the source has moved on. A large branch is one
-//! operation of several changes.
+//! Branches. One of a numbered tree in the same depot is an entry of the depot log, and any other is
+//! stored as copies.
 
-use std::collections::{HashMap, HashSet};
+mod copy;
 
-use deltastore_model::api::{TagEntry, TreeQuery, TreeReply};
-use deltastore_model::{
-    ContentHash, CopySource, ErrorCode, FilePath, NestedPathFinder, OperationMark, fold_path,
-    has_conflict, is_operation_attribute,
+use deltastore_model::api::{
+    self, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use deltastore_model::{ErrorCode, FilePath, fold_path};
+use hyper::Method;
 use serde::Serialize;
 
-use crate::{
-    ChangesQuery, Client, Error, ListedFile, Progress, Result, Revision, SaveEntry, SaveRequest,
-    SaveSource, Version,
-};
-
-/// An attribute of the first version of a branch: the JSON of its source and `Revision`.
-const ORIGIN_ATTRIBUTE: &str = "branch_origin";
-/// The claim of a destination, with the same value.
-const ORIGIN_CLAIM: &str = "branch";
-/// The first change is saved alone, so it is short.
-const FIRST_CHANGE_ENTRY_COUNT: usize = 2000;
-/// Keeps a change within `CHANGE_BYTES_MAX` with paths and attributes of any length.
-const CHANGE_ENTRY_COUNT: usize = 12_500;
-const CONCURRENT_CHANGE_COUNT: usize = 4;
+use self::copy::CopiedBranch;
+use crate::failover::Policy;
+use crate::routing::Route;
+use crate::transport::Request;
+use crate::{Branch, Client, Error, Result, Revision, Tag, TreeSelector, create_idempotency_key};
 
 #[derive(Clone, Debug, Default)]
 pub struct BranchOptions {
     /// By default, the source's present tree.
     pub revision: Option<Revision>,
-    /// Copies the newest head of a file whose heads differ. By default, such a file is an error.
+    /// Takes the newest head of a file whose heads differ. By default, such a file is an error.
     pub takes_newest: bool,
 }
 
@@ -43,11 +30,25 @@ pub struct BranchReport {
     pub destination: String,
     #[serde(flatten)]
     pub revision: Revision,
-    pub file_count: usize,
+    /// The number of the change that created the branch; `None` for one that is stored as copies.
+    pub change: Option<u64>,
+    /// False if an earlier run has done everything.
+    pub is_new: bool,
+    /// The files of a branch that is stored as copies.
+    pub file_count: Option<usize>,
     /// Less than `file_count` if an earlier run copied the others.
     pub copied_count: usize,
-    /// The files of the source that were left out, because their versions are purged.
+    /// The files of the source that were not copied, because their versions are purged.
     pub purged_paths: Vec<FilePath>,
+}
+
+/// The tree from which a directory was branched.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BranchSource {
+    /// It ends with `/`.
+    pub directory: String,
+    /// A number of the source's depot, or the tag of a branch that is stored as copies.
+    pub revision: Revision,
 }
 
 /// Returns `prefix` as a directory: valid, in one depot, and ending with `/`.
@@ -57,298 +58,75 @@ pub fn normalize_prefix(prefix: &str) -> Result<String> {
 
 /// Returns the spelling of `path` below the directory `prefix`, whose spelling may differ.
 pub fn strip_directory<'a>(path: &'a FilePath, prefix: &str) -> &'a str {
-    path.as_str().splitn(prefix.matches('/').count() + 1, '/').last().unwrap_or_default()
+    strip_segments(path.as_str(), prefix)
 }
 
-fn refuse_request<T>(message: String) -> Result<T> {
-    Err(ErrorCode::InvalidRequest.with_message(message).into())
+fn strip_segments<'a>(text: &'a str, directory: &str) -> &'a str {
+    text.splitn(directory.matches('/').count() + 1, '/').last().unwrap_or_default()
 }
 
-fn parse_origin(text: Option<&String>) -> Option<(String, Revision)> {
-    serde_json::from_str(text?).ok()
+fn format_message(source: &str, destination: &str, revision: &Revision) -> String {
+    format!("Branch {destination} from {source} at {revision}")
 }
 
-struct Branch<'a> {
-    client: &'a Client,
-    source: String,
-    destination: String,
-    takes_newest: bool,
-}
-
-/// The entries of a whole branch, and the paths that it leaves out.
-type Plan = (Vec<SaveEntry>, Vec<FilePath>);
-
-impl Branch<'_> {
-    fn refuse_destination<T>(&self) -> Result<T> {
-        refuse_request(format!(
-            "destination={:?} has history, which `deltastore ls --deleted` lists; choose another",
-            self.destination
-        ))
+fn check_tag_coverage(reply: &Tag, source: &str) -> Result<()> {
+    let (name, whole) = (&reply.tag.name, [fold_path(&reply.tag.prefix)]);
+    let parts = if reply.tag.is_partial { &reply.includes[..] } else { &whole };
+    if parts.iter().any(|part| fold_path(source).starts_with(part)) {
+        return Ok(());
     }
-
-    fn format_message(&self, revision: &Revision) -> String {
-        format!("Branch {} from {} at {revision}", self.destination, self.source)
-    }
-
-    fn compute_operation_id(&self, revision: &Revision) -> String {
-        let message = fold_path(&self.format_message(revision));
-        format!("{:.32}", ContentHash::compute(message.as_bytes()).to_string())
-    }
-
-    fn convert_source_path(&self, path: &FilePath) -> Result<FilePath> {
-        Ok(FilePath::parse(&[&self.destination, strip_directory(path, &self.source)].concat())?)
-    }
-
-    fn format_origin(&self, revision: &Revision) -> String {
-        serde_json::json!([self.source, revision]).to_string()
-    }
-
-    /// Proposes `revision`, and returns that of the first run. With `is_fixed` they must be equal.
-    async fn claim_destination(&self, revision: &Revision, is_fixed: bool) -> Result<Revision> {
-        let (origin, destination) = (self.format_origin(revision), &self.destination);
-        match parse_origin(
-            self.client.claim_value(destination, ORIGIN_CLAIM, Some(&origin)).await?.as_ref(),
-        ) {
-            Some((source, claimed))
-                if source == self.source && (!is_fixed || claimed == *revision) =>
-            {
-                Ok(claimed)
-            }
-            Some((source, claimed)) => refuse_request(format!(
-                "an earlier run began destination={destination:?} from source={source:?} at \
-                 {claimed}; complete it by naming that source without a revision, or choose another \
-                 destination"
-            )),
-            None => self.refuse_destination(),
-        }
-    }
-
-    /// Returns the revision that the destination's first change recorded, if it has a change.
-    async fn find_origin(&self) -> Result<Option<Revision>> {
-        let (client, prefix) = (self.client, self.destination.clone());
-        let before = Some(client.get_current_position(&prefix).await?.number + 1);
-        let query = ChangesQuery {
-            prefix,
-            before,
-            oldest_first: true,
-            limit: Some(1),
-            ..Default::default()
-        };
-        let Some(first) = client.find_changes(query).await?.pop() else { return Ok(None) };
-        let versions = client.get_change(&self.destination, first.number).await?.versions;
-        let origin = versions.first().and_then(|version| version.attributes.get(ORIGIN_ATTRIBUTE));
-        // Only the message tells this destination from a directory above or inside it.
-        let is_own =
-            |revision| fold_path(&first.message) == fold_path(&self.format_message(revision));
-        match &parse_origin(origin) {
-            Some((source, revision)) if *source == self.source && is_own(revision) => {
-                Ok(Some(revision.clone()))
-            }
-            _ => self.refuse_destination(),
-        }
-    }
-
-    fn select_head(&self, file: ListedFile) -> Result<Option<TagEntry>> {
-        let ListedFile { path, heads } = file;
-        if !self.takes_newest
-            && has_conflict(heads.iter().map(|head| (head.hash, &head.attributes)))
-        {
-            let message = format!(
-                "path={path:?} has unmerged heads; resolve them, or let the branch take the newest"
-            );
-            return Err(Error::MultipleHeads { message, heads });
-        }
-        Ok(heads.into_iter().rev().find_map(
-            |Version { path, id, hash, size, storage_key, purged, attributes, .. }| {
-                Some(TagEntry { path, id, hash: hash?, size, storage_key, purged, attributes })
-            },
-        ))
-    }
-
-    async fn list_source_files(&self, revision: &Revision) -> Result<Vec<TagEntry>> {
-        let (client, source) = (self.client, &self.source);
-        let (mut files, is_partial) = match *revision {
-            Revision::Tag(ref name) => {
-                let tag = client.get_tag_under(name, source).await?;
-                let parts = match tag.tag.is_partial {
-                    true => tag.includes,
-                    false => vec![fold_path(&tag.tag.prefix)],
-                };
-                if !parts.iter().any(|part| fold_path(source).starts_with(part)) {
-                    return Err(Error::NeedsDecision(format!(
-                        "tag={name:?} has only {parts:?}, not all of source={source:?}; branch \
-                         such a directory, or use --change"
-                    )));
-                }
-                (tag.entries, tag.hidden_count > 0)
-            }
-            Revision::Number(number) => {
-                let incomplete = client.find_incomplete_change(source, number).await?;
-                if let Some(operation) = incomplete.and_then(|mut tree| tree.operations.pop()) {
-                    return Err(Error::NeedsDecision(operation.to_string()));
-                }
-                let query = TreeQuery { prefix: source.clone(), ..TreeQuery::default() };
-                let empty_tree: TreeReply = client.query_depot("/v1/tree", source, &query).await?;
-                let files = client.get_tree(source, number, false).await?.into_iter();
-                let files = files.filter_map(|file| self.select_head(file).transpose());
-                (files.collect::<Result<_>>()?, empty_tree.is_partial)
-            }
-        };
-        if is_partial {
-            let message =
-                format!("the token may read only a part of source={source:?}; branch that part");
-            return Err(ErrorCode::Forbidden.with_message(message).into());
-        }
-        let mut nested_paths = NestedPathFinder::default();
-        files.iter().filter(|file| !file.purged).for_each(|file| nested_paths.add_path(&file.path));
-        if !self.takes_newest {
-            nested_paths.check_collisions()?;
-        }
-        let keys =
-            HashSet::<_>::from_iter(nested_paths.colliding_paths.iter().map(FilePath::get_folded));
-        files.retain(|file| !keys.contains(file.path.get_folded()));
-        Ok(files)
-    }
-
-    async fn plan_entries(&self, revision: &Revision) -> Result<Plan> {
-        let plan_entry = |TagEntry { path, id, mut attributes, .. }| {
-            attributes.retain(|name, _| name != ORIGIN_ATTRIBUTE && !is_operation_attribute(name));
-            Ok(SaveEntry {
-                path: self.convert_source_path(&path)?,
-                parents: Vec::new(),
-                attributes,
-                source: SaveSource::Copy(CopySource { path, id }),
-                origin: None,
-            })
-        };
-        let mut files = self.list_source_files(revision).await?;
-        let purged_paths = files.extract_if(.., |file| file.purged).map(|file| file.path).collect();
-        let mut entries = files.into_iter().map(plan_entry).collect::<Result<Vec<_>>>()?;
-        let Some(first) = entries.first_mut() else {
-            return refuse_request(format!("source={:?} has no file at {revision}", self.source));
-        };
-        first.attributes.insert(ORIGIN_ATTRIBUTE.into(), self.format_origin(revision));
-        Ok((entries, purged_paths))
-    }
-
-    /// The same entries are the same change, so a request of a killed run adds no second head.
-    async fn save_entries(
-        &self,
-        revision: &Revision,
-        entries: Vec<SaveEntry>,
-        is_last: bool,
-    ) -> Result<usize> {
-        let (message, entry_count) = (self.format_message(revision), entries.len());
-        let idempotency_key = ContentHash::compute(message.as_bytes()).to_string();
-        let id = self.compute_operation_id(revision);
-        let is_first = entries[0].attributes.contains_key(ORIGIN_ATTRIBUTE);
-        let mut request =
-            SaveRequest { idempotency_key, message, author: None, time: None, entries };
-        match (is_first, is_last) {
-            (_, false) => request.set_operation_mark(OperationMark::Part(id)),
-            (false, true) => request.set_operation_mark(OperationMark::End(vec![id])),
-            (true, true) => {}
-        }
-        self.client.save_change(request, &Progress::default()).await?;
-        Ok(entry_count)
-    }
-
-    /// Returns whether the file of `entry`, which has `heads`, has that copy in its history.
-    async fn has_copy(&self, entry: &SaveEntry, heads: &[Version]) -> Result<bool> {
-        let is_copy = |version: &Version| {
-            let id = version.copied_from.as_ref().map(|source| source.id);
-            matches!(&entry.source, SaveSource::Copy(source) if Some(source.id) == id)
-        };
-        Ok(heads.iter().any(is_copy)
-            || self.client.get_log(&entry.path, None).await?.iter().any(is_copy))
-    }
-
-    /// Returns the changes of `plan` without the files that were copied. In an unfinished branch, a file
-    /// that someone else has saved gets its copy as another head, and is added to `forked_paths`.
-    async fn list_missing_changes(
-        &self,
-        revision: &Revision,
-        (entries, purged_paths): &Plan,
-        forked_paths: &mut Vec<FilePath>,
-    ) -> Result<Vec<Vec<SaveEntry>>> {
-        let (client, id) = (self.client, self.compute_operation_id(revision));
-        let number = client.get_current_position(&self.destination).await?.number;
-        let (files, incomplete) = futures::try_join!(
-            client.get_tree(&self.destination, number, true),
-            client.find_incomplete_change(&self.destination, number)
-        )?;
-        let mut operations = incomplete.into_iter().flat_map(|tree| tree.operations);
-        let operation = operations.find(|operation| operation.id == id);
-        let mut heads: HashMap<_, _> =
-            files.iter().map(|file| (file.path.get_folded(), &file.heads)).collect();
-        for entry in entries.iter().filter(|_| operation.is_some()) {
-            if let Some(file_heads) = heads.get(entry.path.get_folded())
-                && !self.has_copy(entry, file_heads).await?
-            {
-                heads.remove(entry.path.get_folded());
-                forked_paths.push(entry.path.clone());
-            }
-        }
-        let (first, others) = entries.split_at(FIRST_CHANGE_ENTRY_COUNT.min(entries.len()));
-        let is_missing = |entry: &&SaveEntry| !heads.contains_key(entry.path.get_folded());
-        let changes: Vec<Vec<_>> = std::iter::once(first)
-            .chain(others.chunks(CHANGE_ENTRY_COUNT))
-            .map(|entries| entries.iter().filter(is_missing).cloned().collect::<Vec<_>>())
-            .filter(|entries| !entries.is_empty())
-            .collect();
-        if let Some(operation) = operation.filter(|_| changes.is_empty()) {
-            // The remaining files were purged since the last run, and the last change needs an entry.
-            let mut paths = purged_paths.iter().flat_map(|path| self.convert_source_path(path));
-            let path = paths.find(|path| !heads.contains_key(path.get_folded()));
-            let path = path.ok_or_else(|| Error::NeedsDecision(operation.to_string()))?;
-            let (parents, attributes) = Default::default();
-            return Ok(vec![vec![SaveEntry {
-                path,
-                parents,
-                attributes,
-                source: SaveSource::Deletion,
-                origin: None,
-            }]]);
-        }
-        let is_edited = files.len() > entries.len()
-            || heads.values().copied().flatten().any(|head| !head.parents.is_empty());
-        if changes.is_empty() && is_edited { self.refuse_destination() } else { Ok(changes) }
-    }
-
-    /// Saves the first change. Returns its size and the plan. Unless `revision` `is_fixed`, that of an
-    /// earlier run replaces it.
-    async fn begin_branch(&self, revision: &mut Revision, is_fixed: bool) -> Result<(usize, Plan)> {
-        let known_claim = self.client.claim_value(&self.destination, ORIGIN_CLAIM, None).await?;
-        if known_claim.is_some() {
-            *revision = self.claim_destination(revision, is_fixed).await?;
-        }
-        // A run that is refused must leave no claim, so the checks come first.
-        let (mut entries, mut purged_paths) = self.plan_entries(revision).await?;
-        self.client.check_unlocked(&self.destination, entries.iter().map(|e| &e.path)).await?;
-        self.client.register_branch(&self.source, &self.destination).await?;
-        let claimed = self.claim_destination(revision, is_fixed).await?;
-        if claimed != *revision {
-            (entries, purged_paths) = self.plan_entries(&claimed).await?;
-            *revision = claimed;
-        }
-        let first_entries = entries.iter().take(FIRST_CHANGE_ENTRY_COUNT).cloned().collect();
-        let copied_count = self
-            .save_entries(revision, first_entries, entries.len() <= FIRST_CHANGE_ENTRY_COUNT)
-            .await?;
-        if self.find_origin().await?.as_ref() != Some(revision) {
-            return refuse_request(format!(
-                "a concurrent run began destination={:?} at another revision; run the command \
-                 again to complete that branch, and resolve the files that both runs copied",
-                self.destination
-            ));
-        }
-        Ok((copied_count, (entries, purged_paths)))
-    }
+    Err(Error::NeedsDecision(format!(
+        "tag={name:?} has only {parts:?}, not all of source={source:?}; branch such a directory, or \
+         use --change"
+    )))
 }
 
 impl Client {
-    /// Copies the tree under `source` to `destination`, which has no files or is an incomplete
-    /// branch of it.
+    /// Returns `None` if the branch needs copies.
+    async fn plan_branch_request(
+        &self,
+        (source, destination): (&str, &str),
+        options: &BranchOptions,
+    ) -> Result<Option<CreateBranchRequest>> {
+        let get_depot = |directory: &str| directory.split('/').next().map(fold_path);
+        if get_depot(source) != get_depot(destination) {
+            return Ok(None);
+        }
+        let mut request = CreateBranchRequest {
+            source: source.into(),
+            destination: destination.into(),
+            takes_newest: options.takes_newest,
+            ..Default::default()
+        };
+        match &options.revision {
+            None => {}
+            Some(Revision::Number(number)) => request.number = Some(*number),
+            Some(revision @ Revision::Tag(name)) => {
+                let tree = self.open_tree(source, &TreeSelector::Tag(name.clone())).await?;
+                let Some(reply) = &tree.tag else { return Ok(None) };
+                check_tag_coverage(reply, source)?;
+                if reply.tag.number.is_none() || !tree.overrides.is_empty() {
+                    return Ok(None);
+                }
+                // A tag has one version of each file.
+                (request.number, request.takes_newest) = (reply.tag.number, true);
+                request.message = format_message(source, destination, revision);
+            }
+        }
+        Ok(Some(request))
+    }
+
+    async fn send_branch_request(&self, body: &CreateBranchRequest) -> Result<CreatedBranchReply> {
+        let request = Request::new(Method::POST, "/v1/branches")
+            .with_header(api::header::IDEMPOTENCY_KEY, create_idempotency_key())
+            .with_json(body)?;
+        let policy = Policy::for_commit(request.get_body_size());
+        self.run_attempts(Route::Any, policy, |endpoint| self.send_for_json(endpoint, &request))
+            .await
+    }
+
+    /// Gives `destination` the tree under `source`. It has no files, or is that branch already, or a
+    /// part of it.
     pub async fn create_branch(
         &self,
         source: &str,
@@ -356,42 +134,53 @@ impl Client {
         options: &BranchOptions,
     ) -> Result<BranchReport> {
         let (source, destination) = (normalize_prefix(source)?, normalize_prefix(destination)?);
-        let branch =
-            Branch { client: self, source, destination, takes_newest: options.takes_newest };
-        let origin = branch.find_origin().await?;
-        let mut revision = match options.revision.as_ref().or(origin.as_ref()) {
-            Some(revision) => revision.clone(),
-            None => Revision::Number(self.get_current_position(&branch.source).await?.number),
+        let request = self.plan_branch_request((&source, &destination), options).await?;
+        let copied =
+            CopiedBranch { client: self, source, destination, takes_newest: options.takes_newest };
+        let Some(request) = request else {
+            return copied.copy_tree(options.revision.as_ref()).await;
         };
-        let (first_count, plan) = match origin {
-            None => branch.begin_branch(&mut revision, options.revision.is_some()).await?,
-            Some(origin) if origin == revision => (0, branch.plan_entries(&revision).await?),
-            Some(_) => return branch.refuse_destination(),
+        let CreatedBranchReply { branch, is_new } = match self.send_branch_request(&request).await {
+            // An earlier release may have begun the branch as copies.
+            Err(error)
+                if error.get_code() == Some(ErrorCode::InvalidRequest)
+                    && matches!(copied.find_origin().await, Ok(Some(_))) =>
+            {
+                return copied.copy_tree(options.revision.as_ref()).await;
+            }
+            reply => reply?,
         };
-        let mut forked_paths = Vec::new();
-        let mut changes = branch.list_missing_changes(&revision, &plan, &mut forked_paths).await?;
-        let (entries, purged_paths) = plan;
-        let last_change = changes.pop();
-        let mut counts: Vec<usize> = stream::iter(changes)
-            .map(|entries| branch.save_entries(&revision, entries, false))
-            .buffer_unordered(CONCURRENT_CHANGE_COUNT)
-            .try_collect()
-            .await?;
-        if let Some(entries) = last_change {
-            // This numbers the other changes, so the last one gets the highest number.
-            self.get_current_position(&branch.destination).await?;
-            counts.push(branch.save_entries(&revision, entries, true).await?);
-        }
-        if let Some(path) = forked_paths.first() {
-            return Err(Error::NeedsDecision(format!(
-                "the branch is complete, but someone had saved {} of its paths, such as \
-                 path={path:?}; those have two heads now, so run `deltastore sync` and resolve them",
-                forked_paths.len()
-            )));
-        }
-        let (file_count, copied_count) =
-            (entries.len(), first_count + counts.iter().sum::<usize>());
-        let Branch { source, destination, .. } = branch;
-        Ok(BranchReport { source, destination, revision, file_count, copied_count, purged_paths })
+        Ok(BranchReport {
+            source: branch.source,
+            destination: branch.destination,
+            revision: options.revision.clone().unwrap_or(Revision::Number(branch.source_number)),
+            change: Some(branch.number),
+            is_new,
+            file_count: None,
+            copied_count: 0,
+            purged_paths: Vec::new(),
+        })
+    }
+
+    /// Returns the branches whose destinations contain `prefix` or start with it, by depot and number.
+    /// Those that are stored as copies are left out.
+    pub async fn list_branches(&self, prefix: &str) -> Result<Vec<Branch>> {
+        let query = BranchesQuery { prefix: prefix.into() };
+        Ok(self.query_depot::<BranchesReply>("/v1/branches", prefix, &query).await?.branches)
+    }
+
+    /// Returns the source of `directory`, if that is a branch or in one. Of a branch that is stored as
+    /// copies, only the whole destination has one.
+    pub async fn find_branch_source(&self, directory: &str) -> Result<Option<BranchSource>> {
+        let directory = normalize_prefix(directory)?;
+        let contains =
+            |branch: &Branch| fold_path(&directory).starts_with(&fold_path(&branch.destination));
+        let Some(branch) = self.list_branches(&directory).await?.into_iter().find(contains) else {
+            return Ok(copy::read_first_change(self, &directory).await?.flatten());
+        };
+        Ok(Some(BranchSource {
+            directory: [&branch.source, strip_segments(&directory, &branch.destination)].concat(),
+            revision: Revision::Number(branch.source_number),
+        }))
     }
 }

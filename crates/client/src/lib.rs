@@ -33,16 +33,16 @@ mod upload;
 mod window;
 
 pub use activity::{Activity, set_activity_observer};
-pub use branch::{BranchOptions, BranchReport, normalize_prefix, strip_directory};
+pub use branch::{BranchOptions, BranchReport, BranchSource, normalize_prefix, strip_directory};
 pub use catalog::{Changes, ListOptions, Listing, VersionReference, ignore_error};
 pub use changes::{ChangeDetails, IncompleteTree};
 pub use client::{Client, create_idempotency_key};
 pub use deltastore_cache::{CACHE_DIRECTORY, ContentCache, DEFAULT_BUDGET_BYTES};
 pub use deltastore_model::api::{
-    ChangeDocument, ChangeSelector, ChangesQuery, Continuity, DepotPosition, FeedPosition,
-    FileDifference, FileDocument as ListedFile, LockDocument as Lock, PollRequest,
-    PurgeDocument as Purge, PurgePreview, SavedDocument as SavedVersion, TagDocument as TagSummary,
-    TagReply as Tag, VersionDocument as Version,
+    BranchDocument as Branch, ChangeDocument, ChangeSelector, ChangesQuery, Continuity,
+    DepotPosition, FeedPosition, FileDifference, FileDocument as ListedFile, LockDocument as Lock,
+    PollRequest, PurgeDocument as Purge, PurgePreview, SavedDocument as SavedVersion,
+    TagDocument as TagSummary, TagReply as Tag, VersionDocument as Version,
 };
 pub use download::{Download, FinishDownload, LocalBase};
 pub use error::{Error, Result, describe_causes};

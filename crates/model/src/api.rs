@@ -17,6 +17,7 @@
 mod access;
 mod administration;
 mod backups;
+mod branches;
 mod changes;
 mod claims;
 mod files;
@@ -34,6 +35,7 @@ mod trees;
 pub use access::*;
 pub use administration::*;
 pub use backups::*;
+pub use branches::*;
 pub use changes::*;
 pub use claims::*;
 pub use files::*;

@@ -5,6 +5,7 @@ pub mod administration;
 pub mod backups;
 mod bases;
 pub mod batches;
+pub mod branches;
 pub mod changes;
 pub mod claims;
 mod disclosure;

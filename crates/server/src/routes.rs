@@ -11,9 +11,9 @@ use hyper::{Method, StatusCode};
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
-    access, administration, backups, batches, changes, claims, downloads, listings, locks,
-    patterns, polls, purges, reads, saves, tag_creation, tags, tickets, tokens, tree_pages, trees,
-    uploads,
+    access, administration, backups, batches, branches, changes, claims, downloads, listings,
+    locks, patterns, polls, purges, reads, saves, tag_creation, tags, tickets, tokens, tree_pages,
+    trees, uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -265,6 +265,15 @@ fn list_history_routes() -> Vec<Route> {
             .with_summary("Read the readable entries of a tag")
             .with_query::<TagQuery>()
             .with_reply(describe_json::<TagReply>()),
+        route!(GET "/v1/branches", Read, branches::list_branches)
+            .with_summary("List the branches that contain a prefix or start with it")
+            .with_query::<BranchesQuery>()
+            .with_reply(describe_json::<BranchesReply>()),
+        route!(POST "/v1/branches", Save, branches::create_branch)
+            .with_summary("Make a directory inherit a numbered tree of its depot")
+            .with_headers(&["Idempotency-Key"])
+            .with_request(describe_json::<CreateBranchRequest>())
+            .with_created::<CreatedBranchReply>(),
         route!(GET "/v1/tags", Read, tags::list_tags)
             .with_summary("List the tags whose prefix is at least partly readable")
             .with_query::<PageQuery>()

@@ -1,5 +1,6 @@
 //! `branch create`, `cherry-pick` and `undo`.
 
+mod inherited;
 mod reused_paths;
 
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -3,13 +3,26 @@
 use std::sync::Once;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use deltastore_client::{Client, ClientOptions};
 use serde_json::Value;
 
 use crate::common::DevCluster;
 use crate::common::proxy::{Proxy, Verdict};
 use crate::user::{User, start_pair};
 
-const CREATE_BRANCH: [&str; 4] = ["branch", "create", "game/main", "game/release"];
+/// The tag is no numbered tree, so this branch is stored as copies.
+const CREATE_BRANCH: [&str; 6] =
+    ["branch", "create", "game/main", "game/release", "--tag", "listed"];
+
+/// Tags the files of `game/main` one by one.
+#[tokio::main(flavor = "current_thread")]
+async fn create_listed_tag(cluster: &DevCluster) {
+    let options = ClientOptions::new(vec![cluster.get_urls("a")], cluster.get_token().into());
+    let client = Client::new(options).unwrap();
+    let files = client.list_files("game/main/", &Default::default()).await.unwrap().files;
+    let versions = files.into_iter().map(|file| (file.path, file.heads[0].id)).collect();
+    client.create_tag("listed", "game/main/", versions).await.unwrap();
+}
 
 /// Runs a command through a proxy that refuses every change after the first.
 fn save_first_part(cluster: &DevCluster, user: &User, arguments: &[&str]) {
@@ -34,6 +47,7 @@ fn start_unfinished_branch() -> (DevCluster, User) {
     (0..2100).for_each(|index| ann.write_file(&format!("main/code/{index}"), "1"));
     ann.write_file("main/art/wall", "1");
     ann.run_json(&["save", "-m", "first"], 0);
+    create_listed_tag(&cluster);
     save_first_part(&cluster, &ann, &CREATE_BRANCH);
     (cluster, ann)
 }
@@ -55,7 +69,9 @@ fn only_its_last_part_completes_a_branch_and_every_directory_of_it() {
     assert_eq!(clone_tree(&cluster, "game", "3", 3)["unfinished_operations"][0]["number"], 2);
     clone_tree(&cluster, "game/main/art", "3", 0);
     farm.run_json(&["tag", "create", "game/1.0", "--prefix", "game/release"], 3);
-    farm.run_json(&["branch", "create", "game/release", "copy"], 3);
+    for destination in ["copy", "game/copy"] {
+        farm.run_json(&["branch", "create", "game/release", destination], 3);
+    }
     ann.run_json(&CREATE_BRANCH, 0);
     for prefix in ["game", "game/release/art"] {
         assert_eq!(follow_change(&farm, prefix)["number"], 4);
@@ -94,21 +110,22 @@ fn the_hint_completes_an_abandoned_branch() {
 
 #[test]
 fn a_delayed_change_of_an_earlier_run_adds_no_second_tree() {
+    const COPY_TREE: [&str; 4] = ["branch", "create", "game/main", "release"];
     let (cluster, ann, bob) = start_pair(&[("main/a", "old"), ("main/b", "old")]);
     let second_run = Once::new();
     let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
         if line.starts_with("POST /v1/changes") {
             second_run.call_once(|| {
                 bob.save_file("main/a", "new", 0);
-                let output = bob.run_text(&[&CREATE_BRANCH[..], &["--change", "2"]].concat(), 1);
+                let output = bob.run_text(&[&COPY_TREE[..], &["--change", "2"]].concat(), 1);
                 assert!(output.contains("an earlier run"), "{output}");
-                assert_eq!(bob.run_json(&CREATE_BRANCH, 0)["number"], 1);
+                assert_eq!(bob.run_json(&COPY_TREE, 0)["number"], 1);
             });
         }
         Verdict::Forward
     });
-    assert_eq!(ann.use_proxy(&proxy).run_json(&CREATE_BRANCH, 0)["number"], 1);
-    assert_eq!(ann.get_heads("release/a").len(), 1);
+    assert_eq!(ann.use_proxy(&proxy).run_json(&COPY_TREE, 0)["number"], 1);
+    assert_eq!(ann.run_json(&["heads", "release/a"], 0)["heads"].as_array().unwrap().len(), 1);
 }
 
 #[test]
@@ -127,13 +144,17 @@ fn a_file_that_is_also_a_directory_stops_a_tag_and_a_branch() {
     ann.save_file("main/x", "file", 0);
     bob.save_file("main/x/y", "nested", 3);
     let create_tag = ["tag", "create", "game/1.0", "--prefix", "game/main"];
-    for arguments in [&create_tag[..], &CREATE_BRANCH] {
+    for arguments in
+        [&create_tag[..], &CREATE_BRANCH[..4], &["branch", "create", "game/main", "copy"]]
+    {
         assert!(ann.run_text(arguments, 3).contains("both a file and a directory"));
         ann.run_json(&[arguments, &["--on-conflict", "newest"]].concat(), 0);
     }
-    for arguments in
-        [&["clone", "game/main", ".", "--tag", "game/1.0"][..], &["clone", "game/release", "."]]
-    {
+    for arguments in [
+        &["clone", "game/main", ".", "--tag", "game/1.0"][..],
+        &["clone", "game/release", "."],
+        &["clone", "copy", "."],
+    ] {
         let farm = User::new(&cluster, "a");
         farm.run_json(arguments, 0);
         assert_eq!(Vec::from_iter(farm.take_snapshot().into_keys()), ["x.txt", "x/y"]);

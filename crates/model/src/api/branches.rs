@@ -1,0 +1,87 @@
+//! Branches: directories that inherit a numbered tree of their depot.
+
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use super::convert_time;
+use crate::{Branch, ChangeId, Name, NumberedBranch};
+
+/// The body of `POST /v1/branches`, which needs the right to read all of `source` and to write all of
+/// `destination`. The reply is 201 and a `CreatedBranchReply`, also if that branch exists and has no
+/// saves, or was created with the same `Idempotency-Key`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateBranchRequest {
+    /// A depot, or a directory in one.
+    pub source: String,
+    /// A directory of that depot that has never had a file, and neither contains nor is in a branch.
+    pub destination: String,
+    /// By default, a number that covers every save that this site has acknowledged.
+    pub number: Option<u64>,
+    /// Takes the newest head of a file whose heads differ, and the directory if a path is also a file.
+    /// By default, either gives `multiple_heads`.
+    #[serde(default)]
+    pub takes_newest: bool,
+    /// By default, it names the source and its number.
+    #[serde(default)]
+    pub message: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct BranchDocument {
+    /// It ends with `/`, as `source` does.
+    pub destination: String,
+    pub source: String,
+    /// The number of the tree that the branch inherits.
+    pub source_number: u64,
+    pub takes_newest: bool,
+    /// The number and the id of the change that created the branch.
+    pub number: u64,
+    pub id: ChangeId,
+    pub time: Timestamp,
+    pub author: Arc<str>,
+    pub message: Arc<str>,
+    pub site: Name,
+}
+
+impl From<NumberedBranch> for BranchDocument {
+    fn from(NumberedBranch { branch, id, number, time_us, site }: NumberedBranch) -> Self {
+        let Branch { header, source, destination, takes_newest } = branch;
+        Self {
+            destination: format!("{destination}/"),
+            source: format!("{}/", source.directory),
+            source_number: source.number,
+            takes_newest,
+            number,
+            id,
+            time: convert_time(time_us),
+            author: header.author,
+            message: header.message,
+            site,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct CreatedBranchReply {
+    pub branch: BranchDocument,
+    /// False if a request with another `Idempotency-Key` has created it.
+    pub is_new: bool,
+}
+
+/// The query of `GET /v1/branches`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct BranchesQuery {
+    /// Selects the branches whose destinations contain this prefix or start with it.
+    pub prefix: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct BranchesReply {
+    /// Those in which the token may read a path, by depot and number.
+    pub branches: Vec<BranchDocument>,
+}

@@ -1,0 +1,53 @@
+//! Creating and listing branches.
+
+use deltastore_model::api::{
+    BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
+};
+use deltastore_model::{
+    BranchRequest, ChangeHeader, FilePath, NumberedBranch, PathPrefix, PathRange,
+};
+use hyper::StatusCode;
+
+use super::access::register_branch;
+use super::tag_creation::compute_request_id;
+use crate::http::*;
+use crate::service::Call;
+
+/// Holds two paths and a message, with escapes.
+const BODY_BYTES_MAX: usize = 128 << 10;
+
+pub async fn create_branch(call: &mut Call) -> HandlerResult {
+    call.principal.check_write_any()?;
+    let body: CreateBranchRequest = call.read_json(BODY_BYTES_MAX).await?;
+    let parse_directory = |text: &str| FilePath::parse(text.strip_suffix('/').unwrap_or(text));
+    let header = ChangeHeader {
+        idempotency_key: compute_request_id(call, &body).into(),
+        author: call.principal.get_user().into(),
+        message: body.message.into(),
+        authored_time_us: None,
+    };
+    let request = BranchRequest {
+        header,
+        source: parse_directory(&body.source)?,
+        number: body.number,
+        destination: parse_directory(&body.destination)?,
+        takes_newest: body.takes_newest,
+    };
+    request.validate()?;
+    register_branch(call, &request.source, &request.destination).await?;
+    let (branch, is_new) = call.service.node.create_branch(request).await?;
+    let reply = CreatedBranchReply { branch: branch.into(), is_new };
+    Ok(create_json_response(StatusCode::CREATED, &reply))
+}
+
+pub async fn list_branches(call: &mut Call) -> HandlerResult {
+    let prefix = PathPrefix::parse(&call.parse_query::<BranchesQuery>()?.prefix)?;
+    call.principal.narrow_prefix(&prefix)?;
+    let readable_paths = call.principal.select_readable(&prefix);
+    let is_readable = |numbered: &NumberedBranch| {
+        let destination = PathRange::for_prefix(&numbered.branch.get_folded_destination());
+        !readable_paths.intersect_range(&destination).is_empty()
+    };
+    let branches = call.service.node.list_branches(&prefix).await?.into_iter();
+    reply_json(&BranchesReply { branches: branches.filter(is_readable).map(Into::into).collect() })
+}
