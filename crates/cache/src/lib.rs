@@ -7,8 +7,10 @@
 mod index;
 mod ledger;
 mod pending;
+mod spool;
 #[cfg(test)]
 mod tests;
+mod verified;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -23,6 +25,8 @@ use parking_lot::Mutex;
 use self::index::{INDEX_BYTES, Index, Location};
 use self::ledger::{Ledger, remove_generations};
 pub use self::pending::PendingFile;
+pub use self::spool::SpoolDirectory;
+pub use self::verified::VerifiedFile;
 
 pub const DEFAULT_BUDGET_BYTES: u64 = 20 << 30;
 /// A content up to this size is appended to a pack, and a larger one is a file of its own.
@@ -45,6 +49,7 @@ struct Admission {
 pub struct ContentCache {
     directory: PathBuf,
     budget_bytes: u64,
+    is_long_lived: bool,
     admission: Mutex<Admission>,
 }
 
@@ -99,7 +104,12 @@ impl ContentCache {
     /// Touches no file. The cache owns the subdirectory `CACHE_DIRECTORY` of `parent_directory`.
     pub fn new(parent_directory: &Path, budget_bytes: u64) -> Self {
         let directory = parent_directory.join(CACHE_DIRECTORY);
-        Self { directory, budget_bytes, admission: Mutex::default() }
+        Self { directory, budget_bytes, is_long_lived: false, admission: Mutex::default() }
+    }
+
+    /// Returns a handle for a service, such as a mount, whose additions have no limit in total.
+    pub fn into_long_lived(self) -> Self {
+        Self { is_long_lived: true, ..self }
     }
 
     /// Returns the pack or the file that holds `content`.
@@ -137,6 +147,23 @@ impl ContentCache {
         is_restored
     }
 
+    /// Returns the content of `entry` if it has its hash. Otherwise the content can be added again.
+    pub fn read_entry(&self, entry: &Entry) -> Option<Vec<u8>> {
+        entry.read_checked().inspect_err(|_| self.remove_entry(entry)).ok()
+    }
+
+    /// Like `read_entry`, for a content that is too large for a pack and for memory.
+    pub fn open_entry(&self, entry: &Entry) -> Option<VerifiedFile> {
+        let verify_file = || VerifiedFile::verify(File::open(&entry.path)?, entry.content);
+        let file = entry.has_file().then(verify_file).and_then(Result::ok);
+        match file {
+            // This moves a content that is close to its eviction to the newest generation.
+            Some(_) => drop(self.add_file(entry.content, |path| fs::hard_link(&entry.path, path))),
+            None => self.remove_entry(entry),
+        }
+        file
+    }
+
     /// Forgets a content that is damaged or purged. A small one stays in its pack until that is evicted.
     pub fn remove_entry(&self, entry: &Entry) {
         let clear_slot = |index: Index| index.put_location(entry.content.hash, Location::default());
@@ -148,13 +175,29 @@ impl ContentCache {
 
     /// Adds a copy of each file, which holds its content, unless the cache has a recent one.
     pub fn add_files(&self, files: &[(Content, &Path)]) {
+        let read_small = |source: &Path, bytes: &mut [u8]| File::open(source)?.read_exact(bytes);
+        self.add_sources(files, read_small, |source, path| fs::copy(source, path).map(drop));
+    }
+
+    /// Like `add_files`, for contents in memory.
+    pub fn add_contents(&self, contents: &[(Content, &[u8])]) {
+        let read_small = |mut source: &[u8], bytes: &mut [u8]| source.read_exact(bytes);
+        self.add_sources(contents, read_small, |source, path| fs::write(path, source));
+    }
+
+    fn add_sources<S: ?Sized>(
+        &self,
+        sources: &[(Content, &S)],
+        read_small: impl Fn(&S, &mut [u8]) -> io::Result<()>,
+        write_large: impl Fn(&S, &Path) -> io::Result<()>,
+    ) {
         let (small, large): (Vec<_>, Vec<_>) =
-            files.iter().filter(|file| file.0.size > 0).partition(|file| is_packed(file.0));
-        for files in small.chunks(APPENDED_COUNT_MAX) {
-            let _ = self.append_files(files);
+            sources.iter().filter(|item| item.0.size > 0).partition(|item| is_packed(item.0));
+        for sources in small.chunks(APPENDED_COUNT_MAX) {
+            let _ = self.append_sources(sources, &read_small);
         }
         for (content, source) in large {
-            let _ = self.add_file(content, |path| fs::copy(source, path).map(drop));
+            let _ = self.add_file(content, |path| write_large(source, path));
         }
     }
 
@@ -169,16 +212,20 @@ impl ContentCache {
         reservation.publish_file()
     }
 
-    fn append_files(&self, files: &[(Content, &Path)]) -> io::Result<()> {
-        let contents = Vec::from_iter(files.iter().map(|file| file.0));
+    fn append_sources<S: ?Sized>(
+        &self,
+        sources: &[(Content, &S)],
+        read_source: impl Fn(&S, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let contents = Vec::from_iter(sources.iter().map(|item| item.0));
         let Some((index, mut location, admitted)) = self.admit_contents(&contents)? else {
             return Ok(());
         };
         let mut bytes = Vec::new();
-        for (content, source) in admitted.iter().map(|&index| files[index]) {
+        for (content, source) in admitted.iter().map(|&index| sources[index]) {
             let start = bytes.len();
             bytes.resize(start + content.size as usize, 0);
-            File::open(source)?.read_exact(&mut bytes[start..])?;
+            read_source(source, &mut bytes[start..])?;
         }
         let pack = open_or_create(&self.get_path(contents[0], location))?;
         write_all_at(&pack, &bytes, location.offset.into())?;
@@ -218,7 +265,7 @@ impl ContentCache {
             if size == 0 || *admitted_bytes + size > recent_bytes_max {
                 return None;
             }
-            *admitted_bytes += size;
+            *admitted_bytes += if self.is_long_lived { 0 } else { size };
             let packed_size = if is_packed(contents[0]) { size as u32 } else { 0 };
             Some((ledger.reserve_space(size, packed_size, capacity), indexes))
         })?;
@@ -242,9 +289,10 @@ impl ContentCache {
         Ok(result)
     }
 
-    /// Gives all space back, for a disk that is full. This handle then adds nothing more.
+    /// Gives all space back, for a disk that is full. A command's handle then adds nothing more.
     pub fn evict_all(&self) {
-        *self.admission.lock() = Admission { admitted_bytes: u64::MAX / 2, resumption_time: None };
+        let admitted_bytes = if self.is_long_lived { 0 } else { u64::MAX / 2 };
+        *self.admission.lock() = Admission { admitted_bytes, resumption_time: None };
         let _ = self.update_ledger(|ledger, _| ledger.evict_generations(0));
     }
 }
@@ -261,19 +309,27 @@ impl Entry {
         self.path.metadata().is_ok_and(|file| file.is_file() && file.len() == self.content.size)
     }
 
+    pub fn get_content(&self) -> Content {
+        self.content
+    }
+
+    fn read_checked(&self) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; self.content.size as usize];
+        let offset = if is_packed(self.content) { self.offset.into() } else { 0 };
+        read_exact_at(&File::open(&self.path)?, &mut bytes, offset)?;
+        let has_hash = ContentHash::compute(&bytes) == self.content.hash;
+        has_hash.then_some(bytes).ok_or(io::ErrorKind::InvalidData.into())
+    }
+
     /// The hash is that of the bytes that the caller gets, whatever happens to the cache meanwhile.
     fn write_checked(&self, output: &Path) -> io::Result<bool> {
-        let Content { hash, size } = self.content;
         if is_packed(self.content) {
-            let mut bytes = vec![0; size as usize];
-            read_exact_at(&File::open(&self.path)?, &mut bytes, self.offset.into())?;
-            create_output(output)?.write_all(&bytes)?;
-            return Ok(ContentHash::compute(&bytes) == hash);
+            return create_output(output)?.write_all(&self.read_checked()?).map(|()| true);
         }
         if !self.has_file() {
             return Ok(false);
         }
         let copy = FileSource::new(copy_as_new_file(&self.path, output)?)?;
-        Ok(ContentHash::from(compute_hash(&copy)?) == hash)
+        Ok(ContentHash::from(compute_hash(&copy)?) == self.content.hash)
     }
 }

@@ -158,3 +158,51 @@ fn the_directory_is_private_and_an_output_is_a_new_file() {
     let (output, other) = (output.unwrap(), other.unwrap());
     assert_eq!((output.mode(), output.nlink()), (other.mode(), 1));
 }
+
+#[test]
+fn a_long_lived_handle_adds_contents_from_memory_without_a_limit() {
+    for size in SIZES {
+        let fixture = Fixture::new(20 * size as u64);
+        let cache = fixture.open_cache().into_long_lived();
+        cache.evict_all();
+        for bytes in (0..100).map(|seed| create_bytes(seed, size)) {
+            cache.add_contents(&[(describe_bytes(&bytes), &bytes)]);
+            let entry = cache.find_entries([describe_bytes(&bytes)].into_iter()).remove(0);
+            assert_eq!(cache.read_entry(&entry.unwrap()), Some(bytes));
+            assert!(fixture.count_content_bytes() <= fixture.budget_bytes);
+        }
+    }
+}
+
+#[test]
+fn an_opened_entry_gives_any_range_and_detects_later_damage() {
+    let fixture = Fixture::new(100 << 20);
+    let (cache, size) = (fixture.open_cache(), 3_000_001);
+    let bytes = Vec::from_iter((0..size).map(|offset| (offset % 251) as u8));
+    let content = describe_bytes(&bytes);
+    cache.add_contents(&[(content, &bytes)]);
+    let entry = cache.find_entries([content].into_iter()).remove(0).unwrap();
+    let (file, mut buffer) = (cache.open_entry(&entry).unwrap(), Vec::new());
+    for range in [0..1, 65_535..65_537, 70_000..2_500_000, size - 1..size + 9, size + 1..size + 2] {
+        let expected = &bytes[range.start.min(size) as usize..range.end.min(size) as usize];
+        assert_eq!(file.read_range(range, &mut buffer).unwrap(), expected);
+    }
+    let damaged = File::options().write(true).open(&entry.path).unwrap();
+    write_all_at(&damaged, &[255], 2_000_000).unwrap();
+    assert!(file.read_range(0..1_900_000, &mut buffer).is_ok());
+    assert!(file.read_range(2_000_000..2_000_001, &mut buffer).is_err());
+    assert!(cache.open_entry(&entry).is_none());
+    assert!(cache.find_file(content).is_none());
+}
+
+#[test]
+fn a_new_spool_directory_removes_only_the_abandoned_ones() {
+    let fixture = Fixture::new(1 << 20);
+    let cache = fixture.open_cache();
+    let used = cache.create_spool_directory().unwrap();
+    let abandoned = used.get_path().with_file_name("abandoned");
+    fs::create_dir(&abandoned).unwrap();
+    fs::write(abandoned.join("lock"), "").unwrap();
+    let _new = cache.create_spool_directory().unwrap();
+    assert_eq!([used.get_path().exists(), abandoned.exists()], [true, false]);
+}

@@ -7,6 +7,7 @@ mod cached;
 mod memory;
 mod output;
 mod partial;
+mod served;
 mod spool;
 mod transfer;
 

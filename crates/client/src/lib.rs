@@ -37,7 +37,7 @@ pub use branch::{BranchOptions, BranchReport, BranchSource, normalize_prefix, st
 pub use catalog::{Changes, ListOptions, Listing, VersionReference, ignore_error};
 pub use changes::{ChangeDetails, IncompleteTree};
 pub use client::{Client, create_idempotency_key};
-pub use deltastore_cache::{CACHE_DIRECTORY, ContentCache, DEFAULT_BUDGET_BYTES};
+pub use deltastore_cache::{CACHE_DIRECTORY, ContentCache, DEFAULT_BUDGET_BYTES, VerifiedFile};
 pub use deltastore_model::api::{
     BranchDocument as Branch, ChangeDocument, ChangeSelector, ChangesQuery, Continuity,
     DepotPosition, FeedPosition, FileDifference, FileDocument as ListedFile, LockDocument as Lock,

@@ -14,6 +14,7 @@ use crate::client::run_blocking;
 use crate::endpoint::Endpoint;
 use crate::routing::Route;
 use crate::transport::Request;
+use crate::window::Window;
 use crate::{Client, Error, Result, VersionReference};
 
 /// What one lookup counts for in the window of its downloads.
@@ -34,6 +35,25 @@ fn parse_lookups(count: usize, mut body: Bytes) -> Result<Vec<Result<Content>>> 
     }
     let get_omission = || Err(refuse("omits a version"));
     Ok(results.into_iter().map(|result| result.unwrap_or_else(get_omission)).collect())
+}
+
+/// Returns whether `lookup` allows the use of `entry`. If not, the version is downloaded, also a
+/// refused one, so that a refusal does not depend on the cache.
+pub(super) fn check_lookup(
+    cache: &ContentCache,
+    entry: &Entry,
+    lookup: Result<Content>,
+) -> Result<bool> {
+    match lookup {
+        Ok(content) => Ok(content == entry.get_content()),
+        Err(error) if error.is_transient() => Err(error),
+        Err(error) => {
+            if error.get_code() == Some(ErrorCode::Purged) {
+                cache.remove_entry(entry);
+            }
+            Ok(false)
+        }
+    }
 }
 
 impl DownloadSet {
@@ -72,7 +92,6 @@ impl Client {
     }
 
     /// Returns the results of `hits`, and the indexes of those that must be downloaded after all.
-    /// Those include every refused version, so that a refusal does not depend on the cache.
     pub(super) async fn restore_cached(
         &self,
         set: &Arc<DownloadSet>,
@@ -82,35 +101,35 @@ impl Client {
         let Some(cache) = set.cache.clone().filter(|_| !hits.is_empty()) else {
             return Default::default();
         };
-        let look_up = |endpoint, pending: Vec<usize>| {
-            let versions = pending.into_iter().map(|hit| &set.downloads[hits[hit].0].version);
-            self.send_lookups(endpoint, versions.collect())
-        };
-        let sizes = vec![LOOKUP_BYTES; hits.len()];
-        let (lookups, set) =
-            (self.run_batch(route, &set.window, &sizes, look_up).await, set.clone());
+        let versions = Vec::from_iter(hits.iter().map(|hit| &set.downloads[hit.0].version));
+        let lookups = self.look_up_versions(route, &set.window, &versions).await;
+        let set = set.clone();
         run_blocking(move || {
             let (mut restored, mut misses, mut results) = (Vec::new(), Vec::new(), Vec::new());
             for ((index, entry), lookup) in hits.into_iter().zip(lookups) {
-                match lookup {
-                    Ok(content)
-                        if content == set.downloads[index].version.content
-                            && set.restore_output(&cache, index, &entry) =>
-                    {
-                        restored.push(index);
-                    }
-                    Err(error) if error.is_transient() => results.push((index, Err(error))),
-                    Err(error) if error.get_code() == Some(ErrorCode::Purged) => {
-                        cache.remove_entry(&entry);
-                        misses.push(index);
-                    }
-                    _ => misses.push(index),
+                match check_lookup(&cache, &entry, lookup) {
+                    Ok(true) if set.restore_output(&cache, index, &entry) => restored.push(index),
+                    Ok(_) => misses.push(index),
+                    Err(error) => results.push((index, Err(error))),
                 }
             }
             results.extend(set.finish_downloads(&restored));
             (results, misses)
         })
         .await
+    }
+
+    /// Returns the content of each of `versions` that the site would let this token read.
+    pub(super) async fn look_up_versions(
+        &self,
+        route: Route<'_>,
+        window: &Window,
+        versions: &[&VersionReference],
+    ) -> Vec<Result<Content>> {
+        let look_up = |endpoint, pending: Vec<usize>| {
+            self.send_lookups(endpoint, pending.into_iter().map(|index| versions[index]).collect())
+        };
+        self.run_batch(route, window, &vec![LOOKUP_BYTES; versions.len()], look_up).await
     }
 
     async fn send_lookups(

@@ -52,17 +52,25 @@ impl Client {
             bytes.extend_from_slice(&chunk.bytes);
         }
         drop(chunks);
-        let decode = move || {
-            let convert_error = |error| convert_decode_error(error, &download.version);
-            if !representation.is_content() {
-                let content = open_content(&download, &representation, Arc::new(bytes));
-                bytes = vec![0; size as usize];
-                let result = content.map_err(convert_error)?.read_exact_at(&mut bytes, 0);
-                result.map_err(|error| convert_error(error.into()))?;
-            }
-            check_hash(compute_hash(&bytes).map_err(convert_error)?.into(), &download.version)?;
-            Ok(bytes.into())
-        };
+        let decode = move || decode_content(&download, &representation, bytes.into());
         run_job(size <= SHORT_JOB_BYTES_MAX, decode).await
     }
+}
+
+/// Returns the content that all `bytes` of `representation` give, checked by its hash.
+pub(super) fn decode_content(
+    download: &Download,
+    representation: &Representation,
+    mut bytes: Bytes,
+) -> Result<Bytes> {
+    let convert_error = |error| convert_decode_error(error, &download.version);
+    if !representation.is_content() {
+        let content = open_content(download, representation, Arc::new(bytes));
+        let mut decoded = vec![0; download.version.content.size as usize];
+        let result = content.map_err(convert_error)?.read_exact_at(&mut decoded, 0);
+        result.map_err(|error| convert_error(error.into()))?;
+        bytes = decoded.into();
+    }
+    check_hash(compute_hash(&bytes).map_err(convert_error)?.into(), &download.version)?;
+    Ok(bytes)
 }
