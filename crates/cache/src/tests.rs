@@ -164,6 +164,7 @@ fn a_long_lived_handle_adds_contents_from_memory_without_a_limit() {
     for size in SIZES {
         let fixture = Fixture::new(20 * size as u64);
         let cache = fixture.open_cache().into_long_lived();
+        fixture.add_content(0, size);
         cache.evict_all();
         for bytes in (0..100).map(|seed| create_bytes(seed, size)) {
             cache.add_contents(&[(describe_bytes(&bytes), &bytes)]);

@@ -69,6 +69,11 @@ impl VerifiedFile {
         Ok(&buffer[(range.start - offset) as usize..(end - offset) as usize])
     }
 
+    /// Reads of this file bypass the checksums.
+    pub fn get_file(&self) -> &File {
+        &self.file
+    }
+
     /// Returns whether the file is outside the cache, so that only this handle keeps its disk space.
     #[cfg(unix)]
     pub fn is_unlinked(&self) -> bool {

@@ -15,16 +15,21 @@ fn find_cache_directory() -> Option<PathBuf> {
         .or_else(|| Some(dirs::cache_dir()?.join("deltastore")))
 }
 
-/// Returns `client` with the cache, unless its budget is 0 or the user has no directory for it.
-pub fn attach_content_cache(client: Client) -> anyhow::Result<Client> {
+/// Returns `None` if the budget is 0 or the user has no directory for the cache.
+pub fn create_content_cache() -> anyhow::Result<Option<ContentCache>> {
     let budget_bytes = match get_variable("DELTASTORE_CACHE_BYTES") {
         Some(text) => text.parse().map_err(|_| {
             UsageError(format!("DELTASTORE_CACHE_BYTES={text:?} is not a number of bytes"))
         })?,
         None => DEFAULT_BUDGET_BYTES,
     };
-    Ok(match find_cache_directory().filter(|_| budget_bytes > 0) {
-        Some(directory) => client.with_content_cache(ContentCache::new(&directory, budget_bytes)),
+    let directory = find_cache_directory().filter(|_| budget_bytes > 0);
+    Ok(directory.map(|directory| ContentCache::new(&directory, budget_bytes)))
+}
+
+pub fn attach_content_cache(client: Client) -> anyhow::Result<Client> {
+    Ok(match create_content_cache()? {
+        Some(cache) => client.with_content_cache(cache),
         None => client,
     })
 }

@@ -9,6 +9,8 @@ mod exit_status;
 mod files;
 mod history;
 mod login;
+#[cfg(target_os = "linux")]
+mod mount;
 mod operator;
 mod output;
 mod workspace;
@@ -45,6 +47,9 @@ enum Command {
     Workspace(workspace::Command),
     #[command(flatten)]
     History(history::Command),
+    /// Show a tree as a read-only directory that fetches files on use, until SIGINT or SIGTERM
+    #[cfg(target_os = "linux")]
+    Mount(mount::MountArguments),
     /// Check a token and store it with the URLs of your site
     Login(login::LoginArguments),
     #[command(flatten)]
@@ -59,6 +64,8 @@ fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus
     match command {
         Command::Workspace(command) => workspace::run_command(command, context),
         Command::History(command) => history::run_command(command, context),
+        #[cfg(target_os = "linux")]
+        Command::Mount(arguments) => mount::run_mount(arguments, context),
         Command::Login(arguments) => login::run_login(arguments, context),
         Command::Operator(command) => operator::run_command(command, context),
         Command::File(command) => files::run_command(command, context),

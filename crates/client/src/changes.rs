@@ -36,6 +36,19 @@ pub struct IncompleteTree {
     pub operations: Vec<UnfinishedOperation>,
 }
 
+impl std::fmt::Display for IncompleteTree {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.operations.last() {
+            Some(operation) => operation.fmt(formatter),
+            None => write!(
+                formatter,
+                "change={} is only a part of a branch or save; use a number after its last change",
+                self.number
+            ),
+        }
+    }
+}
+
 impl Client {
     pub async fn query_depot<T: DeserializeOwned>(
         &self,

@@ -23,8 +23,8 @@ pub struct NodeArguments {
     command: Option<NodeCommand>,
 }
 
-fn start_logging(as_json: bool) -> anyhow::Result<()> {
-    let directives = std::env::var(LOG_VARIABLE).unwrap_or_else(|_| "info".into());
+pub fn start_logging(as_json: bool, default_directives: &str) -> anyhow::Result<()> {
+    let directives = std::env::var(LOG_VARIABLE).unwrap_or_else(|_| default_directives.into());
     let filter = EnvFilter::try_new(&directives)
         .with_context(|| format!("{LOG_VARIABLE}={directives:?} is invalid"))?;
     let subscriber = tracing_subscriber::fmt()
@@ -43,7 +43,7 @@ fn start_logging(as_json: bool) -> anyhow::Result<()> {
 
 fn run_node(config_path: &Path, context: &Context) -> anyhow::Result<()> {
     let config = NodeConfig::load(config_path)?;
-    start_logging(context.json)?;
+    start_logging(context.json, "info")?;
     deltastore_server::run_node(config, config_path)
 }
 

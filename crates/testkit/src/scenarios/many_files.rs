@@ -201,10 +201,10 @@ async fn save_tiny_files(driver: Arc<Driver>, indexes: Range<usize>) -> Result<(
 async fn stage_files(
     target: &Target,
     node: &Node,
-    files: &[(StageHeader, String)],
+    files: &[(StageHeader, impl AsRef<[u8]>)],
 ) -> Result<ChangeRequest> {
     let mut body = Vec::new();
-    files.iter().for_each(|(header, content)| write_frame(&mut body, header, content.as_bytes()));
+    files.iter().for_each(|(header, content)| write_frame(&mut body, header, content.as_ref()));
     let staged: StageReply =
         target.post_bytes(node, "/v1/stage", "application/octet-stream", body).await?;
     let mut request = ChangeRequest::default();
@@ -228,10 +228,10 @@ async fn stage_files(
 }
 
 /// Saves `files` as one change, with retries, and returns their ids in the same order.
-async fn save_change(
+pub(super) async fn save_change(
     target: &Target,
     node: &Node,
-    files: &[(StageHeader, String)],
+    files: &[(StageHeader, impl AsRef<[u8]>)],
 ) -> Result<Vec<VersionId>> {
     let request = wait_until(RETRY_TIMEOUT, || stage_files(target, node, files)).await?;
     let commit = || async { Ok(target.post_json(node, "/v1/changes", &request).await?) };

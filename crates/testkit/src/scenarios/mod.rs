@@ -6,6 +6,7 @@ mod disturbance;
 mod end_to_end;
 mod large_version;
 mod many_files;
+mod mount;
 mod numbering;
 mod peers;
 mod scale;
@@ -84,6 +85,8 @@ pub enum Scenario {
     },
     /// Very many files in one depot, beside fewer; and the restart and catch-up of a node
     ManyFiles(many_files::Arguments),
+    /// Mount a very large tree, and read small files and a large one, cold and again
+    Mount(mount::Arguments),
     /// A node is killed and removed as dead under load from the client library
     DeadNode(StudioArguments),
     /// The spread of content over the nodes of each site, before and after `site rebalance`
@@ -125,6 +128,7 @@ impl Bench {
                 assets::generator::write_histories(&arguments, self.seed)
             }
             Scenario::Run(arguments) => workload_run::run_workload(self, arguments).await,
+            Scenario::Mount(arguments) => mount::run_mount(self, arguments).await,
             Scenario::Numbers(arguments) => peers::run_numbers(self, arguments).await,
             Scenario::EndToEnd(arguments) => end_to_end::run_end_to_end(self, arguments).await,
             Scenario::Status { files } => peers::run_status(self, files).await,

@@ -1,0 +1,152 @@
+//! The cluster as the source of a mount.
+
+use bytes::Bytes;
+use deltastore_client::{
+    Client, Error, ListedFile, Result, Revision, Tag, Tree, TreeSelector, VerifiedFile, Version,
+    VersionReference,
+};
+use deltastore_model::{FileMode, fold_path, has_conflict};
+
+use crate::source::{Difference, FileValue, Level, Source, Target};
+
+pub struct ClusterSource {
+    client: Client,
+    prefix: String,
+}
+
+/// Returns `None` if all `heads` of a file in `tree` are deletions.
+fn convert_heads(tree: &Tree, heads: &[Version]) -> Option<FileValue> {
+    // The author of a tag has decided each conflict for the newest content.
+    if tree.tag.is_none() && has_conflict(heads.iter().map(|head| (head.hash, &head.attributes))) {
+        return Some(FileValue::Conflict);
+    }
+    let head = heads.iter().rfind(|head| !head.deleted)?;
+    Some(FileValue::Content(
+        VersionReference::from_version(head)?,
+        FileMode::from_attributes(&head.attributes),
+    ))
+}
+
+impl ClusterSource {
+    /// `prefix` ends with `/`.
+    pub fn new(client: Client, prefix: &str) -> Self {
+        Self { client, prefix: prefix.into() }
+    }
+
+    async fn open_selected(&self, selector: TreeSelector) -> Result<Tree> {
+        self.client.open_tree(&self.prefix, &selector).await
+    }
+
+    /// Returns a numbered tree with every save that this site has acknowledged. It waits for the other
+    /// sites only if one of those has no number yet.
+    async fn open_latest(&self) -> Result<Tree> {
+        let heads = self.open_selected(TreeSelector::Heads).await?;
+        if heads.overrides.is_empty() {
+            return Ok(heads);
+        }
+        let position = self.client.get_current_position(&self.prefix).await?;
+        self.open_selected(TreeSelector::Number(position.number)).await
+    }
+
+    /// Fails if the tree at `number` has only a part of a branch or of a save.
+    async fn check_complete(&self, number: u64) -> Result<()> {
+        match self.client.find_incomplete_change(&self.prefix, number).await? {
+            Some(tree) => Err(Error::NeedsDecision(tree.to_string())),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails unless the tag decides every file of the mount, since the others would look deleted.
+    fn check_tag(&self, Tag { tag, includes, other_manifests, .. }: &Tag) -> Result<()> {
+        let (name, prefix) = (&tag.name, &self.prefix);
+        let directories = if tag.is_partial { includes } else { std::slice::from_ref(&tag.prefix) };
+        if !directories.iter().any(|directory| fold_path(prefix).starts_with(&fold_path(directory)))
+        {
+            return Err(Error::NeedsDecision(format!(
+                "tag={name:?} has only paths={directories:?}, not all of prefix={prefix:?}; mount one of those, or use --change"
+            )));
+        }
+        if !other_manifests.is_empty() {
+            tracing::warn!("an earlier release stored other trees under tag={name:?} too");
+        }
+        Ok(())
+    }
+}
+
+impl Source for ClusterSource {
+    type Tree = Tree;
+
+    async fn open_tree(&self, target: Target) -> Result<(Tree, Revision)> {
+        let tree = match target {
+            Target::Latest => self.open_latest().await?,
+            Target::Change(change) => {
+                let position = self.client.get_position(&self.prefix, change).await?;
+                self.open_selected(TreeSelector::Number(position.number)).await?
+            }
+            Target::Tag(name) => self.open_selected(TreeSelector::Tag(name)).await?,
+        };
+        let revision = match &tree.tag {
+            Some(tag) => self.check_tag(tag).map(|()| Revision::Tag(tag.tag.name.clone()))?,
+            None => self
+                .check_complete(tree.position.number)
+                .await
+                .map(|()| Revision::Number(tree.position.number))?,
+        };
+        if tree.is_partial {
+            tracing::warn!(
+                "the token may read only a part of prefix={:?}, and the rest is absent",
+                self.prefix
+            );
+        }
+        Ok((tree, revision))
+    }
+
+    async fn list_directory(&self, tree: &Tree, path: &str) -> Result<Level> {
+        let listing = self.client.list_directory(tree, path).await?;
+        let convert_file = |ListedFile { path, heads }| {
+            let value = convert_heads(tree, &heads)?;
+            let path = if let FileValue::Content(version, _) = &value {
+                version.path.clone()
+            } else {
+                path
+            };
+            Some((path, value))
+        };
+        Ok(Level {
+            files: listing.files.into_iter().filter_map(convert_file).collect(),
+            subdirectories: listing.subdirectories,
+        })
+    }
+
+    async fn compare_trees(&self, old: &Tree, new: &Tree) -> Result<Vec<Difference>> {
+        let number = old.position.number;
+        if number > 0 && self.client.get_position(&self.prefix, number).await? != old.position {
+            return Err(Error::Workspace(format!(
+                "the cluster was restored, and the mounted change={number} is now another; mount the directory again"
+            )));
+        }
+        let new_files = self.client.list_changed_files(old, new, &self.prefix).await?;
+        let paths = Vec::from_iter(new_files.iter().map(|file| file.path.clone()));
+        let old_files = self.client.get_tree_files(old, &paths).await?;
+        let compare_files = |(old_file, new_file): (ListedFile, ListedFile)| {
+            Difference::new(
+                new_file.path,
+                convert_heads(old, &old_file.heads),
+                convert_heads(new, &new_file.heads),
+            )
+        };
+        Ok(old_files.into_iter().zip(new_files).filter_map(compare_files).collect())
+    }
+
+    async fn read_contents(&self, versions: &[VersionReference]) -> Vec<Result<Bytes>> {
+        self.client.read_contents(versions).await
+    }
+
+    async fn open_content(
+        &self,
+        version: &VersionReference,
+        base: Option<&VersionReference>,
+    ) -> Result<VerifiedFile> {
+        self.client.open_content(version, base).await
+    }
+}

@@ -1,0 +1,172 @@
+//! The entries of one directory.
+//!
+//! An inode never changes its content. A changed file is a new inode, so a program that has the old
+//! one open keeps reading that, and the kernel's cached pages are never out of date.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::time::SystemTime;
+
+use deltastore_client::VersionReference;
+use deltastore_model::{FileMode, fold_path};
+use deltastore_workspace::{DIRECTORY_MARKER, check_name};
+
+use crate::history::History;
+use crate::source::{FileValue, Level};
+
+pub struct File {
+    pub version: VersionReference,
+    pub mode: FileMode,
+    pub time: SystemTime,
+    /// The version that an update replaced, as the base of a delta.
+    pub base: Option<Arc<VersionReference>>,
+    /// Whether it has been read or prefetched.
+    pub is_requested: AtomicBool,
+    pub is_read: AtomicBool,
+}
+
+pub enum Kind {
+    /// `path` ends with `/`.
+    Directory {
+        path: String,
+        folded_path: String,
+    },
+    File(File),
+    /// Its name is listed, and any use of it fails.
+    Conflict {
+        cause: String,
+    },
+}
+
+pub struct Inode {
+    pub number: u64,
+    pub parent_number: u64,
+    pub name: Arc<str>,
+    pub kind: Kind,
+}
+
+impl Inode {
+    pub fn get_file(&self) -> Option<&File> {
+        if let Kind::File(file) = &self.kind { Some(file) } else { None }
+    }
+}
+
+impl Kind {
+    pub fn create_directory(path: String) -> Self {
+        Self::Directory { folded_path: fold_path(&path), path }
+    }
+
+    fn is_equivalent(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Directory { .. }, Self::Directory { .. }) => true,
+            (Self::File(left), Self::File(right)) => {
+                (left.version.content, left.mode, left.time)
+                    == (right.version.content, right.mode, right.time)
+            }
+            _ => false,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Listing {
+    /// The directory's path, which ends with `/`.
+    pub path: String,
+    /// In order of their numbers. Those are the offsets of `readdir`, so that an update does not make
+    /// it skip or repeat an unchanged entry.
+    pub entries: Vec<Arc<Inode>>,
+    indexes: HashMap<Arc<str>, usize>,
+    pub file_count: usize,
+    /// The files that have been read.
+    pub read_count: AtomicUsize,
+    /// The subdirectories of which most files have been read.
+    pub scanned_count: AtomicUsize,
+}
+
+/// Returns the name and the kind of each entry of the directory `path` that a clone would create.
+fn convert_level(
+    path: &str,
+    level: &Level,
+    history: &History,
+) -> impl Iterator<Item = (String, Kind)> {
+    let mut entries = BTreeMap::new();
+    for name in &level.subdirectories {
+        let kind = Kind::create_directory(format!("{path}{name}/"));
+        entries.insert(fold_path(name), (name.clone(), kind));
+    }
+    for (file_path, value) in &level.files {
+        let get_name = |path: &str| path.rsplit('/').next().unwrap_or(path).to_owned();
+        let (name, key) = (get_name(file_path.as_str()), get_name(file_path.get_folded()));
+        let create_conflict =
+            |problem| Kind::Conflict { cause: format!("path={file_path:?} {problem}") };
+        let kind = match value {
+            _ if name == DIRECTORY_MARKER => continue,
+            _ if entries.contains_key(&key) => create_conflict("is both a file and a directory"),
+            FileValue::Conflict => create_conflict("has unmerged heads"),
+            FileValue::Content(version, mode) => {
+                let (time, base) = history.find_last_change(file_path.get_folded());
+                let (is_requested, is_read) = Default::default();
+                Kind::File(File {
+                    version: version.clone(),
+                    mode: *mode,
+                    time,
+                    base,
+                    is_requested,
+                    is_read,
+                })
+            }
+        };
+        entries.insert(key, (name, kind));
+    }
+    entries.into_values().filter(|(name, _)| check_name(name).is_ok())
+}
+
+impl Listing {
+    /// Returns the listing that replaces this one in the directory `parent_number`. Unchanged entries
+    /// keep their inodes, and the others get the numbers after `last_number`.
+    pub fn apply_level(
+        &self,
+        level: &Level,
+        history: &History,
+        parent_number: u64,
+        last_number: &mut u64,
+    ) -> Self {
+        let create_inode = |(name, kind): (String, Kind)| match self.find_entry(&name) {
+            Some(old) if old.kind.is_equivalent(&kind) => old.clone(),
+            _ => {
+                *last_number += 1;
+                Arc::new(Inode { number: *last_number, parent_number, name: name.into(), kind })
+            }
+        };
+        let mut entries =
+            Vec::from_iter(convert_level(&self.path, level, history).map(create_inode));
+        entries.sort_by_key(|entry| entry.number);
+        let indexes =
+            entries.iter().enumerate().map(|(i, entry)| (entry.name.clone(), i)).collect();
+        let file_count = entries.iter().filter_map(|entry| entry.get_file()).count();
+        Self { entries, indexes, file_count, ..Self::create_empty(&self.path) }
+    }
+
+    pub fn create_empty(path: &str) -> Self {
+        Self { path: path.into(), ..Self::default() }
+    }
+
+    pub fn find_entry(&self, name: &str) -> Option<&Arc<Inode>> {
+        self.indexes.get(name).map(|&index| &self.entries[index])
+    }
+
+    /// Returns the entries whose numbers are at most `number`, and the others.
+    pub fn split_after(&self, number: u64) -> (&[Arc<Inode>], &[Arc<Inode>]) {
+        self.entries.split_at(self.entries.partition_point(|entry| entry.number <= number))
+    }
+
+    /// Returns the names that the two listings give different inodes, or that only one has.
+    pub fn list_changed_names<'a>(&'a self, new: &'a Self) -> impl Iterator<Item = &'a Arc<str>> {
+        let is_replaced = |old: &&Arc<Inode>| {
+            new.find_entry(&old.name).is_none_or(|entry| entry.number != old.number)
+        };
+        let added = new.entries.iter().filter(|entry| self.find_entry(&entry.name).is_none());
+        self.entries.iter().filter(is_replaced).chain(added).map(|entry| &entry.name)
+    }
+}

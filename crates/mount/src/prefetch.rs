@@ -1,0 +1,97 @@
+//! Which small files to fetch before they are read. The amount grows with what a program has read
+//! nearby, so that scattered reads waste little and a scan does not wait for the network.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::contents::Contents;
+use crate::listing::{File, Inode, Kind, Listing};
+use crate::namespace::Namespace;
+use crate::source::Source;
+
+const FILE_BYTES_MAX: u64 = 256 << 10;
+/// Each file that is read in a directory extends its window by one step.
+const STEP_FILE_COUNT: usize = 16;
+const STEP_BYTES: u64 = 512 << 10;
+const STEP_COUNT_MAX: usize = 16;
+/// The steps of all the directories that are fetched ahead of a scan.
+const SCAN_STEP_COUNT_MAX: usize = 32;
+
+/// Returns the files of `listing` after the inode `number` that should be fetched now.
+fn select_files(listing: &Listing, number: u64, step_count: usize) -> Vec<(u64, &File)> {
+    let (count_max, mut remaining_bytes) =
+        (STEP_FILE_COUNT * step_count, STEP_BYTES * step_count as u64);
+    let (earlier, later) = listing.split_after(number);
+    let (mut selected, mut window_count, mut ready_count) = (Vec::new(), 0, 0);
+    for entry in later.iter().chain(earlier).take(count_max) {
+        let is_small = |file: &&File| (1..=FILE_BYTES_MAX).contains(&file.version.content.size);
+        let Some(file) = entry.get_file().filter(is_small) else { continue };
+        let Some(bytes) = remaining_bytes.checked_sub(file.version.content.size) else { break };
+        (remaining_bytes, window_count) = (bytes, window_count + 1);
+        if !file.is_requested.load(Relaxed) {
+            selected.push((entry.number, file));
+        } else if selected.is_empty() {
+            ready_count += 1;
+        }
+    }
+    // While the first half of the window is requested, the rest waits for a larger batch.
+    if 2 * ready_count > window_count && count_max < listing.entries.len() {
+        selected.clear();
+    }
+    selected
+}
+
+/// Returns the directories that a scan reaches after the directory `number`: its subdirectories, and then
+/// the later ones of its parent. There are more with each sibling that has been scanned.
+fn select_directories<S: Source>(
+    namespace: &Namespace<S>,
+    listing: &Listing,
+    number: u64,
+    count_max: usize,
+) -> Vec<Arc<Inode>> {
+    let directory = namespace.find_inode(number).filter(|inode| inode.parent_number != number);
+    let parent = directory.and_then(|directory| namespace.find_listing(directory.parent_number));
+    let scanned_count =
+        parent.as_ref().map_or(0, |parent| parent.scanned_count.fetch_add(1, Relaxed));
+    let siblings = parent.as_ref().map_or(&[][..], |parent| parent.split_after(number).1);
+    let is_directory = |entry: &&Arc<Inode>| matches!(entry.kind, Kind::Directory { .. });
+    let directories = listing.entries.iter().chain(siblings).filter(is_directory);
+    directories.take(count_max.min(2 * scanned_count + 1)).cloned().collect()
+}
+
+/// Must be called for each read of `file`, the content of `inode`.
+pub fn prefetch_after_read<S: Source>(
+    namespace: &Arc<Namespace<S>>,
+    contents: &Arc<Contents<S>>,
+    inode: &Inode,
+    file: &File,
+) {
+    if file.is_read.swap(true, Relaxed) {
+        return;
+    }
+    file.is_requested.store(true, Relaxed);
+    let Some(listing) = namespace.find_listing(inode.parent_number) else { return };
+    let read_count = listing.read_count.fetch_add(1, Relaxed) + 1;
+    contents.prefetch_files(select_files(&listing, inode.number, read_count.min(STEP_COUNT_MAX)));
+    // A program that has read more than half of a directory is taken to scan the tree.
+    if read_count != listing.file_count / 2 + 1 {
+        return;
+    }
+    let step_count = listing.file_count.div_ceil(STEP_FILE_COUNT).min(STEP_COUNT_MAX);
+    for directory in select_directories(
+        namespace,
+        &listing,
+        inode.parent_number,
+        SCAN_STEP_COUNT_MAX / step_count,
+    ) {
+        let (namespace, contents) = (namespace.clone(), contents.clone());
+        tokio::spawn(async move {
+            // After a failure, the directory's first use lists it again and logs the cause.
+            if let Kind::Directory { path, .. } = &directory.kind
+                && let Ok(listing) = namespace.load_listing(directory.number, path).await
+            {
+                contents.prefetch_files(select_files(&listing, 0, step_count));
+            }
+        });
+    }
+}
