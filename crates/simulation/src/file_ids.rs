@@ -30,6 +30,9 @@ impl History {
     /// Returns the version whose file `id` continues.
     fn find_earlier_version(&self, id: VersionId) -> Option<VersionId> {
         let (intent, entry) = (self.get_intent(id), self.get_entry(id));
+        if let Some(branch) = &intent.options.branch {
+            return Some(branch.source_ids[self.get_entry_index(id)]);
+        }
         let get_origin = |entry: &IntentEntry| intent.get_origin(entry);
         let get_source = |entry: &IntentEntry| entry.copied_from.as_ref().map(|source| source.id);
         let renames_source = |copy: &IntentEntry| {

@@ -12,6 +12,7 @@ use deltastore_model::{
 };
 use parking_lot::Mutex;
 
+use crate::branches::BranchIntent;
 use crate::depot_log::LogHistory;
 use crate::purges::PurgeHistory;
 use crate::verdict::{Checker, report_violation};
@@ -60,6 +61,8 @@ pub struct IntentOptions {
     pub authored_time_us: Option<i64>,
     /// What the client sends for its only entry: a delta against the parent, which may be wrong.
     pub delta: Option<Bytes>,
+    /// If present, the entries are the versions that this branch inherits.
+    pub branch: Option<BranchIntent>,
 }
 
 /// One change that a client means to save, in any number of attempts.
@@ -75,6 +78,13 @@ pub struct Intent {
 }
 
 impl Intent {
+    fn compute_version_id(&self, change_id: ChangeId, entry_index: usize) -> VersionId {
+        match &self.options.branch {
+            Some(branch) => change_id.compute_inherited_id(branch.source_ids[entry_index]),
+            None => change_id.get_version_id(entry_index),
+        }
+    }
+
     pub(crate) fn get_origin(&self, entry: &IntentEntry) -> Option<Origin> {
         self.options.origins.get(entry.path.get_folded()).copied()
     }
@@ -125,6 +135,8 @@ pub(crate) struct History {
     intents: Vec<IntentState>,
     /// The indexes of the intent and the entry of each version of an observed change.
     versions: BTreeMap<VersionId, (usize, usize)>,
+    /// The index of the intent of each observed change.
+    changes: BTreeMap<ChangeId, usize>,
     acknowledgements: Vec<Acknowledgement>,
     wan_reply_counts: BTreeMap<Name, u64>,
     storage_keys: BTreeMap<VersionId, StorageKey>,
@@ -201,12 +213,44 @@ impl History {
                 report_violation(Checker::Durability, message);
             }
         }
-        self.log.record_save(intent.entries[0].path.get_depot(), versions[0].change_id, site);
+        self.add_acknowledgement(intent, site, versions[0].change_id);
+    }
+
+    /// Records that `site` has created the branch of `intent`, and returns the ids of its versions.
+    pub fn record_branch(&mut self, intent: &Intent, site: &Name, id: ChangeId) -> Vec<VersionId> {
+        self.observe_change(intent.index, id);
+        self.add_acknowledgement(intent, site, id);
+        self.list_ids(intent.index).collect()
+    }
+
+    fn add_acknowledgement(&mut self, intent: &Intent, site: &Name, id: ChangeId) {
+        self.log.record_save(intent.entries[0].path.get_depot(), id, site);
         self.acknowledgements.push(Acknowledgement {
             site: site.clone(),
             intent_index: intent.index,
             is_observation: false,
         });
+    }
+
+    /// Checks that the intent at `index` has no id other than `change_id`.
+    fn observe_change(&mut self, index: usize, change_id: ChangeId) {
+        let state = &mut self.intents[index];
+        match state.change_id.replace(change_id) {
+            Some(earlier) if earlier != change_id => {
+                report_violation(Checker::Heads, format!("intent={index} became two changes"));
+            }
+            Some(_) => {}
+            None => {
+                self.changes.insert(change_id, index);
+                for entry_index in 0..state.intent.entries.len() {
+                    let id = state.intent.compute_version_id(change_id, entry_index);
+                    if self.versions.insert(id, (index, entry_index)).is_some() {
+                        report_violation(Checker::Heads, format!("two saves share version={id}"));
+                    }
+                }
+            }
+        }
+        self.check_refusal(index);
     }
 
     fn check_refusal(&self, intent_index: usize) {
@@ -244,26 +288,10 @@ impl History {
             }
             _ => version.message.parse().ok(),
         };
-        let state = index.and_then(|index: usize| self.intents.get_mut(index));
-        let Some(state) = state else {
+        let Some(index) = index.filter(|&index| index < self.intents.len()) else {
             return report_violation(Checker::Durability, format!("no client sent {version:?}"));
         };
-        let (index, change_id) = (state.intent.index, version.change_id);
-        match state.change_id.replace(change_id) {
-            Some(earlier) if earlier != change_id => {
-                report_violation(Checker::Heads, format!("intent={index} became two changes"));
-            }
-            Some(_) => {}
-            None => {
-                for entry_index in 0..state.intent.entries.len() {
-                    let id = change_id.get_version_id(entry_index);
-                    if self.versions.insert(id, (index, entry_index)).is_some() {
-                        report_violation(Checker::Heads, format!("two saves share version={id}"));
-                    }
-                }
-            }
-        }
-        self.check_refusal(index);
+        self.observe_change(index, version.change_id);
         self.storage_keys.insert(version.id, version.entry.storage_key);
         let is_intact = self.versions.contains_key(&version.id) && {
             let (sent, stored) = (self.get_entry(version.id), &version.entry);
@@ -298,6 +326,14 @@ impl History {
         &self.intents[self.versions[&id].0].intent
     }
 
+    pub fn get_entry_index(&self, id: VersionId) -> usize {
+        self.versions[&id].1
+    }
+
+    pub fn list_intents(&self) -> impl Iterator<Item = &Intent> {
+        self.intents.iter().map(|state| &*state.intent)
+    }
+
     pub fn get_change_id(&self, id: VersionId) -> ChangeId {
         self.intents[self.versions[&id].0].change_id.expect("an answer has shown the change")
     }
@@ -305,7 +341,7 @@ impl History {
     fn list_ids(&self, intent_index: usize) -> impl Iterator<Item = VersionId> {
         let state = &self.intents[intent_index];
         let indexes = 0..state.intent.entries.len();
-        indexes.filter_map(|index| Some(state.change_id?.get_version_id(index)))
+        indexes.filter_map(|index| Some(state.intent.compute_version_id(state.change_id?, index)))
     }
 
     pub fn list_acknowledged_ids(&self) -> Vec<VersionId> {
@@ -332,7 +368,7 @@ impl History {
     /// source or a predecessor that was not acknowledged may have been absent for a while.
     pub fn list_dependencies(&self, id: ChangeId) -> Vec<ChangeId> {
         let get_state = |id: VersionId| &self.intents[self.versions[&id].0];
-        let Intent { entries, options, moment, .. } = &*get_state(id.get_version_id(0)).intent;
+        let Intent { entries, options, moment, .. } = &*self.intents[self.changes[&id]].intent;
         let sources = entries.iter().flat_map(|entry| &entry.copied_from).map(|source| source.id);
         let mut ids: Vec<_> =
             options.predecessors.iter().map(|id| id.get_version_id(0)).chain(sources).collect();
@@ -346,12 +382,12 @@ impl History {
 
     /// Returns whether several attempts may have stored the observed change `id`.
     pub fn has_several_stamps(&self, id: ChangeId) -> bool {
-        self.intents[self.versions[&id.get_version_id(0)].0].live_attempt_count > 1
+        self.intents[self.changes[&id]].live_attempt_count > 1
     }
 
     /// Returns whether an attempt to save the observed change `id` was in progress at `time_us`.
     pub fn has_attempt_at(&self, id: ChangeId, time_us: i64) -> bool {
-        let intent = &self.intents[self.versions[&id.get_version_id(0)].0].intent;
+        let intent = &self.intents[self.changes[&id]].intent;
         intent.attempt_times_us.lock().iter().any(|times_us| times_us.contains(&time_us))
     }
 

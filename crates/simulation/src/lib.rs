@@ -5,6 +5,7 @@
 
 mod availability;
 mod backlogs;
+mod branches;
 mod client;
 mod content_disks;
 mod depot_log;
@@ -28,6 +29,7 @@ mod workload;
 mod world;
 
 pub use backlogs::BACKLOG_FIRST_SEED;
+pub use branches::{BRANCH_FIRST_SEED, BranchPlan};
 pub use content_disks::Volume;
 pub use history::{Intent, IntentEntry, IntentOptions, NamedBase, Saver};
 pub use network::{Block, Corruption, Envelope, NetworkFaults, request_kind};

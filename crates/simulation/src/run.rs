@@ -12,6 +12,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep};
 
 use crate::backlogs::BACKLOG_FIRST_SEED;
+use crate::branches::BRANCH_FIRST_SEED;
 use crate::depot_log::LogClient;
 use crate::process::describe_panic;
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms, set_seed};
@@ -115,6 +116,14 @@ async fn run_random_scenario(world: Arc<World>, seed: u64) {
         let site = draw_item(&world.list_sites(|_| true));
         let client = Client { world: world.clone(), workload, site };
         actors.spawn_local(LogClient::run_operations(client, end_time));
+    }
+    if (BRANCH_FIRST_SEED..SLOW_LINK_FIRST_SEED).contains(&seed) {
+        for _ in 0..draw_in(1..3) {
+            let site = draw_item(&world.list_sites(|_| true));
+            actors.spawn_local(
+                Client { world: world.clone(), workload, site }.run_branches(end_time),
+            );
+        }
     }
     if !stresses_membership || draw_bool(0.5) {
         actors.spawn_local(world.clone().inject_faults(end_time));

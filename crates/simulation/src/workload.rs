@@ -102,7 +102,8 @@ impl Client {
     }
 
     pub fn draw_path(&self, depot: &str) -> FilePath {
-        let path = format!("{depot}file{}", draw_in(0..self.workload.file_count));
+        let directory = self.world.history.lock().draw_directory(depot);
+        let path = format!("{directory}file{}", draw_in(0..self.workload.file_count));
         FilePath::parse(&path).expect("the path is valid")
     }
 

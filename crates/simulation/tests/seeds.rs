@@ -1,6 +1,8 @@
 //! Random seeds.
 
-use deltastore_simulation::{BACKLOG_FIRST_SEED, SLOW_LINK_FIRST_SEED, run_seed, run_seeds};
+use deltastore_simulation::{
+    BACKLOG_FIRST_SEED, BRANCH_FIRST_SEED, SLOW_LINK_FIRST_SEED, run_seed, run_seeds,
+};
 
 #[test]
 fn random_seeds_violate_no_promise() {
@@ -12,6 +14,17 @@ fn random_seeds_violate_no_promise() {
     });
     assert_eq!(violations, [""; 0]);
     assert!(save_count > 3000, "save_count={save_count}: the clients hardly ran");
+}
+
+#[test]
+fn random_seeds_with_branches_violate_no_promise() {
+    let (mut violations, mut nested_count) = (Vec::new(), 0);
+    run_seeds(BRANCH_FIRST_SEED..BRANCH_FIRST_SEED + 60, 4, |seed, report| {
+        violations.extend(report.violation.map(|violation| format!("seed {seed}: {violation}")));
+        nested_count += report.counters.get("branches of branches").unwrap_or(&0);
+    });
+    assert_eq!(violations, [""; 0]);
+    assert!(nested_count > 30, "nested_count={nested_count}: few branches were branched");
 }
 
 #[test]

@@ -46,14 +46,14 @@ impl Request for ListBranches {
 }
 
 impl DepotLog {
-    /// Decides `request`, which `site` has sent, as the leader. Returns a log that has the branch.
+    /// Decides `request`, which `site` has sent, as the leader. Returns the log that has decided it.
     pub(super) async fn decide_branch(
         self: &Arc<Self>,
         view: &Arc<View>,
         target @ (partition, _): (Partition, u64),
         request: &BranchRequest,
         site: &Site,
-    ) -> Outcome<(LogHead, CreatedBranch)> {
+    ) -> Outcome<(LogHead, Result<CreatedBranch>)> {
         let start_time = Instant::now();
         let mut required_ids =
             self.collect_unnumbered(view, request.destination.get_depot(), site).await?;
@@ -76,9 +76,12 @@ impl DepotLog {
                     // Only a round shows that this replica's log is current.
                     _ if round_index == 0 => {}
                     BranchPlan::Exists { branch, is_own } => {
-                        return Ok((self.replicator.get_log_head(partition)?, (branch, is_own)));
+                        return Ok((
+                            self.replicator.get_log_head(partition)?,
+                            Ok((branch, is_own)),
+                        ));
                     }
-                    BranchPlan::Refuse(error) => return Err(error.into()),
+                    BranchPlan::Refuse(error) => return Ok((checked_head, Err(error))),
                 }
             }
             let (ids, open) = (std::mem::take(&mut required_ids), ClosedTimes::default());
@@ -94,16 +97,27 @@ impl DepotLog {
         let (view, deadline) = (self.rpc.get_view(), Instant::now() + REQUEST_TIMEOUT);
         let partition = view.layout.get_partition(request.destination.get_depot());
         self.check_reachable_voters(&view, partition, "branches")?;
-        let create = |_| async {
+        let request = &request;
+        let create = |attempt_index| async move {
             let (view, command) = (self.rpc.get_view(), Command::Branch(request.clone().into()));
             let decision = self.submit_command(&view, partition, command).await?;
-            self.confirm_locks(&view, decision.announcement, Vec::new()).await?;
-            decision.branch.map(|created| *created).ok_or(Failure::Restarted)
+            let may_be_pending = decision.has_other_receiver || attempt_index > 0;
+            match *decision.branch.ok_or(Failure::Restarted)? {
+                Ok(created) => {
+                    self.confirm_locks(&view, decision.announcement, Vec::new()).await?;
+                    Ok(created)
+                }
+                // A destination stays taken, but a lock or a conflict can end before another node decides.
+                Err(error) if may_be_pending && error.code != ErrorCode::InvalidRequest => {
+                    Err(ErrorCode::Unavailable.with_message(error.message).into())
+                }
+                Err(error) => Err(error.into()),
+            }
         };
         retry_until(deadline, create).await.map_err(|failure| match failure {
             Failure::Refused(error) if !error.code.is_transient() => error,
             failure => ErrorCode::OutcomeUnknown.with_message(format!(
-                "a majority of sites has not confirmed the branch ({failure}); repeat the request"
+                "it is unknown whether the branch was created ({failure}); repeat the request"
             )),
         })
     }

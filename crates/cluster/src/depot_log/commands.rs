@@ -73,7 +73,7 @@ pub(crate) struct Decision {
     pub(super) lock_outcome: Option<LockOutcome>,
     /// Replaces `lock_outcome`; see `decide_acquisition`.
     pub(super) unconfirmed_path: Option<FilePath>,
-    pub(super) branch: Option<Box<CreatedBranch>>,
+    pub(super) branch: Option<Box<Result<CreatedBranch, Error>>>,
     /// For `NumberDepot`, the leader's `ClosedTimes::get_named_time_us`.
     pub(super) closed_time_us: Option<i64>,
     /// Whether another node may have received the command, and may still carry it out.

@@ -145,6 +145,10 @@ impl History {
             {
                 log.versions.entry(version.change_id).or_default().push(version);
             }
+            // A branch has the heads of one file in the order of their numbers.
+            for versions in log.versions.values_mut() {
+                versions.sort_by_key(|version| self.get_entry_index(version.id));
+            }
             let observed_count = self.log.get_depot(depot).numbers.range(1..).count();
             let counts = [log.numbers.len(), log.versions.len(), observed_count];
             if has_majority && counts != [log.changes.len(); 3] {

@@ -2,6 +2,7 @@
 //! checks of convergence and durability that end a random seed.
 
 mod availability;
+mod branches;
 mod compressed;
 mod confirmations;
 mod dead_node;
