@@ -8,6 +8,7 @@ pub(crate) mod held_locks;
 pub(crate) mod lock;
 pub(crate) mod lock_holder;
 mod lost_versions;
+mod merge;
 pub(crate) mod observe;
 pub(crate) mod patterns;
 pub(crate) mod pick;

@@ -27,10 +27,10 @@ pub use self::names::{
     DIRECTORY_MARKER, IGNORE_FILE, LOCKABLE_FILE, STATE_DIRECTORY, check_name, check_portable_path,
 };
 pub use self::paths::quote_argument;
+pub use self::plan::merge::PickPolicy;
 pub use self::plan::merge_trees::{
     Merged, MergedFile, MergedTree, PathConflict, Side, merge_trees,
 };
-pub use self::plan::pick::PickPolicy;
 pub use self::plan::save::{create_copy_source, split_entries};
 pub use self::plan::sync::ConflictPolicy;
 pub use self::plan::tree::{PathKey, Tree, TreeEntry, TreePath};

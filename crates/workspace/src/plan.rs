@@ -8,10 +8,10 @@ pub(crate) mod collision;
 pub(crate) mod constraints;
 pub(crate) mod history;
 pub(crate) mod lost_versions;
+pub(crate) mod merge;
 pub(crate) mod merge_outcome;
 pub(crate) mod merge_trees;
 mod origins;
-pub(crate) mod pick;
 pub(crate) mod renames;
 pub(crate) mod resolve;
 pub(crate) mod restore;
@@ -83,6 +83,13 @@ impl WorkingFile {
             return Ok(());
         };
         Err(Error::Workspace(format!("path={:?} {cause}", self.file.path)))
+    }
+
+    pub fn create_unsaved_error(&self) -> Error {
+        Error::Workspace(format!(
+            "path={:?} has unsaved changes or is marked as open; save or revert it first",
+            self.file.path
+        ))
     }
 
     /// Returns the write that gives this file the state `target` and the value of its parent.

@@ -64,14 +64,16 @@ fn each_path_of_a_chain_of_renames_stands_for_all() {
 #[test]
 fn the_new_path_of_a_rename_is_never_guessed() {
     let (_cluster, ann, bob) =
-        start_pair(&[("a", "a"), ("old/axe", "equal"), ("old/sword", "equal")]);
+        start_pair(&[("a", "a"), ("b", "b"), ("old/axe", "equal"), ("old/sword", "equal")]);
     fs::rename(ann.root.join("old"), ann.root.join("new")).unwrap();
-    ann.run_json(&["cp", "a", "backup"], 0);
-    save_rename(&ann, "a", "renamed", 0);
-    ["a", "old/axe", "old/sword"].iter().for_each(|path| bob.write_file(path, "edit"));
+    fs::copy(ann.root.join("a"), ann.root.join("backup")).unwrap();
+    fs::rename(ann.root.join("a"), ann.root.join("renamed")).unwrap();
+    ann.run_json(&["cp", "b", "copied"], 0);
+    save_rename(&ann, "b", "moved", 0);
+    ["a", "b", "old/axe", "old/sword"].iter().for_each(|path| bob.write_file(path, "edit"));
     let unsaved = &bob.run_json(&["sync"], 3)["unsaved"];
-    let new_paths = [0, 1, 2].map(|index| unsaved[index]["moved_to"].as_str());
-    assert_eq!(new_paths, [None, Some("new/axe"), Some("new/sword")]);
+    let new_paths = [0, 1, 2, 3].map(|index| unsaved[index]["moved_to"].as_str());
+    assert_eq!(new_paths, [None, Some("moved"), Some("new/axe"), Some("new/sword")]);
     assert_eq!(unsaved[0]["new_paths"], json!(["backup", "renamed"]));
     bob.run_json(&["resolve", "a", "--into", "renamed"], 0);
 }

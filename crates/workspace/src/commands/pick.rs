@@ -1,36 +1,43 @@
 //! `undo` and `cherry-pick`: applying a saved change, backward or forward, to the working files.
-//!
-//! All files are planned before any is written, so a refusal leaves the workspace as it was.
 
-use std::collections::BTreeSet;
+mod matching;
+
+use std::collections::HashMap;
 
 use deltastore_client::{ChangeDocument, ChangeSelector, Error, FileDifference, Result, Version};
 use deltastore_model::{
     ContentHash, GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE, GIT_PREFIX_ATTRIBUTE, VersionId,
-    fold_path,
 };
 
-use crate::commands::executor::execute_edit;
 use crate::commands::lost_versions::check_history;
-use crate::commands::observe::{load_constraints, observe_keys, observe_path};
+use crate::commands::merge::{MergeOutcome, merge_into_workspace};
+use crate::commands::observe::load_constraints;
+use crate::commands::pick::matching::{
+    Location, assign_working_files, locate_branch_file, locate_own_file,
+};
 use crate::commands::resolve::merge::merge_heads;
-use crate::commands::restore::spellings::list_added_spellings;
 use crate::commands::save::submit::record_stored_save;
-use crate::commands::transfer::respell_paths;
-use crate::plan::ancestry::Ancestry;
+use crate::plan::WorkingFile;
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::history::collect_ancestors;
-use crate::plan::pick::chains::{convert_sourceless_renames, plan_picks, remove_applied_renames};
-use crate::plan::pick::{Edit, PickPolicy, Subject, combine_renames, get_saved_value};
-use crate::plan::restore::{create_unsynced_error, keep_directory_spellings, respell_absent_file};
-use crate::plan::text::{MergedText, merge_modes, merge_texts};
-use crate::plan::{WorkingFile, Write, WriteSource};
+use crate::plan::merge::sides::{FileSides, SavedFile, pair_files};
+use crate::plan::merge::{MergeOptions, PickPolicy};
+use crate::plan::restore::create_unsynced_error;
+use crate::plan::text::MergedText;
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
-use crate::report::{EditReport, PickReport};
-use crate::state::file::{Base, FileMode, FileState, FileValue, has_content, is_conflict};
+use crate::report::PickReport;
+use crate::state::file::{Base, FileValue, has_content, is_conflict};
 use crate::workspace::Workspace;
+
+/// One path before and after a change is applied.
+struct Edit {
+    before: Option<Version>,
+    after: Option<Version>,
+    /// Replaces the content of `after`: what a merge would have been had it dropped nothing.
+    restored_text: Option<Vec<u8>>,
+}
 
 /// Returns the edits of `change` in `source`, each from the first parent to the saved version.
 /// A parent that is an ancestor of another does not count.
@@ -66,16 +73,7 @@ async fn list_edits(
                 None => Some(cluster.get_version(&path, id).await?),
             },
         };
-        let get_path = |version: &Option<Version>| {
-            source.prefix.get_relative_path(version.as_ref().map_or(&path, |v| &v.path)).to_owned()
-        };
-        Result::Ok(Edit {
-            old_path: get_path(&before),
-            new_path: get_path(&after),
-            before,
-            after,
-            restored_text: None,
-        })
+        Result::Ok(Edit { before, after, restored_text: None })
     };
     let files = cluster.compare_trees(prefix, number - 1, number).await?;
     Ok((details.change, map_concurrently(files, create_edit).await?))
@@ -127,7 +125,7 @@ async fn find_dropped_text(
     let Some(merge) = edit.after.as_ref().filter(|version| version.parents.len() > 1) else {
         return Ok(None);
     };
-    let key = fold_path(&edit.new_path);
+    let key = depot.prefix.get_key(&merge.path);
     let heads = depot.prefix.convert_versions(&fetch_parents(depot, merge).await?);
     if !is_conflict(&heads) {
         return Ok(None);
@@ -151,7 +149,7 @@ async fn find_dropped_text(
     Err(Error::Workspace(format!(
         "the change merged heads of path={:?}, and cannot be undone without choosing one; run \
          `deltastore restore PATH --version ID` with one of {}",
-        edit.new_path,
+        depot.prefix.get_relative_path(&merge.path),
         ids.join(", ")
     )))
 }
@@ -179,138 +177,12 @@ pub async fn undo_change(
         )));
     }
     let constraints = load_constraints(workspace)?;
-    let prepare_edit = async |mut edit: Edit| {
-        edit.restored_text = find_dropped_text(depot, &constraints, &edit).await?;
-        edit.reverse_direction();
-        let current = observe_path(workspace, &edit.old_path)?;
-        let start = edit
-            .before
-            .as_ref()
-            .filter(|version| !version.deleted && current.file.get_base_id() != Some(version.id));
-        let path = match start {
-            Some(version) => depot.follow_renames(&current.key, Some(version.id)).await?,
-            None => None,
-        };
-        let is_unrelated = match (start, find_other_content(&edit, &current), &path) {
-            (Some(start), Some(id), None) => {
-                !depot.fetch_ancestry(&current.key).await?.are_related(start.id, id)
-            }
-            _ => false,
-        };
-        let current = path.map_or(Ok(current), |path| observe_path(workspace, &path))?;
-        let current = match find_continuing_copy(depot, &edit, &current).await? {
-            Some(path) => (observe_path(workspace, &path)?, false),
-            None => (current, is_unrelated),
-        };
-        create_subject(workspace, depot, &constraints, edit, current).await
+    let reverse_edit = async |edit: Edit| {
+        let restored_text = find_dropped_text(depot, &constraints, &edit).await?;
+        Ok(Edit { before: edit.after, after: edit.before, restored_text })
     };
-    let subjects = map_concurrently(combine_renames(edits), prepare_edit).await?;
-    apply_subjects(workspace, depot, &constraints, change, subjects, policy).await
-}
-
-/// Returns whether `edit` would leave the parent of `file` as it is.
-async fn is_applied(depot: &Depot<'_>, edit: &Edit, file: &FileState) -> Result<bool> {
-    let value = file.get_base_value();
-    if !edit.needs_merge(value) {
-        return Ok(value != edit.get_values()[0] && value == edit.get_values()[1]);
-    }
-    let merged = merge_edit(depot, edit, file).await?;
-    Ok(merged.is_some_and(|(text, mode)| Some(FileValue::from_bytes(&text.bytes, mode)) == value))
-}
-
-/// Returns the path of a copy of `current`, if the change that made it also removed from `current` what
-/// the reversed `edit` undoes. A rename is stored that way if its save has a new file at the old path.
-async fn find_continuing_copy(
-    depot: &Depot<'_>,
-    edit: &Edit,
-    current: &WorkingFile,
-) -> Result<Option<String>> {
-    let Some((start, _)) = get_saved_value(&edit.before) else { return Ok(None) };
-    if current.is_new() || edit.is_rename() || !is_applied(depot, edit, &current.file).await? {
-        return Ok(None);
-    }
-    let log = depot.fetch_log(&current.key, None).await?;
-    let earlier_ids = collect_ancestors(&log, [start.id]);
-    for version in log.iter().rev().filter(|v| !v.deleted && !earlier_ids.contains(&v.id)) {
-        let file = FileState { base: Some(Base::from_version(version)), ..current.file.clone() };
-        if let [(path, id)] = &depot.list_successors(version.change, &version.parents).await?[..]
-            && depot.prefix.get_key(path) != current.key
-            && is_applied(depot, edit, &file).await?
-        {
-            let renamed = depot.follow_renames(&depot.prefix.get_key(path), Some(*id)).await?;
-            let path = renamed.unwrap_or_else(|| depot.prefix.get_relative_path(path).into());
-            return Ok(has_content(&depot.fetch_heads(&fold_path(&path)).await?).then_some(path));
-        }
-    }
-    Ok(None)
-}
-
-/// Returns the parent of `working`, if it has a content that `edit` neither starts from nor leads to.
-fn find_other_content(edit: &Edit, working: &WorkingFile) -> Option<VersionId> {
-    let base = working.file.base.filter(|base| base.value.is_some())?;
-    (!edit.get_values().contains(&base.value)).then_some(base.id)
-}
-
-/// Returns the working file that `edit` of the branch `source` applies to, and whether that is another
-/// file which has reused its path. Either branch may have renamed it since they parted.
-async fn locate_file(
-    workspace: &Workspace,
-    depot: &Depot<'_>,
-    source: &Depot<'_>,
-    edit: &Edit,
-) -> Result<(WorkingFile, bool)> {
-    let named = observe_path(workspace, &edit.old_path)?;
-    let named_id = find_other_content(edit, &named);
-    let before = edit.before.as_ref().filter(|version| !version.deleted);
-    let Some(before) = before.filter(|_| named.is_new() || named_id.is_some()) else {
-        return Ok((named, false));
-    };
-    let keys =
-        [vec![named.key.clone()], source.list_former_keys(&named.key, before.id).await?].concat();
-    let (own_history, source_history) = futures::try_join!(
-        depot.fetch_history(keys.iter().cloned().collect()),
-        source.fetch_history(keys.iter().cloned().collect())
-    )?;
-    let source_ids = Vec::from_iter(source_history.iter().map(|version| version.id));
-    let ancestry = Ancestry::new([own_history.clone(), source_history].concat());
-    // The ancestors include copy sources in a third branch, from which both were created.
-    let [file_ids, source_ids] =
-        [&[before.id][..], &source_ids].map(|ids| ancestry.collect_ancestors(ids));
-    let descends_from = |id, ids| !ancestry.collect_ancestors(&[id]).is_disjoint(ids);
-    let mut contents = own_history
-        .iter()
-        .filter(|version| !version.deleted && keys.contains(&depot.prefix.get_key(&version.path)));
-    if named_id.is_some_and(|id| descends_from(id, &file_ids)) {
-        return Ok((named, false));
-    } else if let Some(related) = contents.rfind(|version| descends_from(version.id, &file_ids)) {
-        let key = depot.prefix.get_key(&related.path);
-        return match depot.follow_renames(&key, Some(related.id)).await? {
-            Some(path) => Ok((observe_path(workspace, &path)?, false)),
-            None => {
-                let working = observe_keys(workspace, [&*key])?.remove(0);
-                let id = find_other_content(edit, &working);
-                match working.is_new() || id.is_some_and(|id| !descends_from(id, &file_ids)) {
-                    true => Ok((named, named_id.is_some())),
-                    false => Ok((working, false)),
-                }
-            }
-        };
-    }
-    // Only the path identifies a file that shares no history with any of the source's at `keys`.
-    for key in keys {
-        let mut versions = own_history.iter().filter(|v| depot.prefix.get_key(&v.path) == key);
-        if versions.any(|version| descends_from(version.id, &source_ids)) {
-            continue;
-        }
-        let working = observe_keys(workspace, [&*key])?.remove(0);
-        if !working.is_new() {
-            return Ok((working, false));
-        }
-        if let Some(path) = depot.follow_renames(&key, None).await? {
-            return Ok((observe_path(workspace, &path)?, false));
-        }
-    }
-    Ok((named, named_id.is_some()))
+    let edits = map_concurrently(edits, reverse_edit).await?;
+    apply_edits(workspace, [depot, depot], &constraints, change, edits, policy).await
 }
 
 /// Applies the part of `change` under `source`, another branch, to the working files. A merge needs
@@ -331,27 +203,22 @@ pub async fn pick_change(
     if !is_forced {
         refuse_merge(&source, change.number, &edits).await?;
     }
-    let prepare_edit = async |edit: Edit| {
-        let current = locate_file(workspace, depot, &source, &edit).await?;
-        create_subject(workspace, depot, &constraints, edit, current).await
-    };
-    let subjects = map_concurrently(combine_renames(edits), prepare_edit).await?;
-    apply_subjects(workspace, depot, &constraints, change, subjects, policy).await
+    apply_edits(workspace, [depot, &source], &constraints, change, edits, policy).await
 }
 
-/// A working file that is outdated, or that lacks the head with the version that `edit` undoes, could make
-/// `edit` look as if it were already applied.
+/// A working file that is outdated, or that lacks the head with the version `start_id`, could make a change
+/// from that version look as if it were already applied.
 async fn check_synced(
     depot: &Depot<'_>,
-    edit: &Edit,
+    start_id: Option<VersionId>,
     WorkingFile { key, file, .. }: &WorkingFile,
 ) -> Result<()> {
     let heads = depot.fetch_heads(key).await?;
-    if let Some(undone) = edit.before.as_ref().filter(|_| is_conflict(&heads)) {
+    if let Some(start_id) = start_id.filter(|_| is_conflict(&heads)) {
         let ancestry = depot.fetch_ancestry(key).await?;
         let head_ids = heads.iter().flat_map(|head| head.parents.iter().chain([&head.base.id]));
-        let has_undone = |ids: Vec<_>| ancestry.collect_ancestors(&ids).contains(&undone.id);
-        if has_undone(head_ids.copied().collect()) && !has_undone(file.get_parents()) {
+        let has_start = |ids: Vec<_>| ancestry.collect_ancestors(&ids).contains(&start_id);
+        if has_start(head_ids.copied().collect()) && !has_start(file.get_parents()) {
             return Err(create_unsynced_error(&file.path, &heads));
         }
     }
@@ -363,113 +230,47 @@ async fn check_synced(
     Err(create_unsynced_error(&file.path, &heads))
 }
 
-/// Returns `None` unless the file is text on all three sides.
-async fn merge_edit(
-    depot: &Depot<'_>,
-    edit: &Edit,
-    file: &FileState,
-) -> Result<Option<(MergedText, FileMode)>> {
-    let ours = depot.prefix.create_source(&file.path, file.base)?.zip(file.get_base_value());
-    let sides = [get_saved_value(&edit.before), ours, get_saved_value(&edit.after)];
-    let [Some(base), Some(ours), Some(theirs)] =
-        sides.map(|side| side.filter(|(_, value)| value.mode != FileMode::SymbolicLink))
-    else {
-        return Ok(None);
-    };
-    let Some(base_text) = depot.read_text(&base.0.to_reference()).await? else { return Ok(None) };
-    let versions = [&ours, &theirs].map(|(source, _)| source.to_reference());
-    let (our_text, their_text) =
-        futures::try_join!(depot.read_text(&versions[0]), depot.read_text(&versions[1]))?;
-    let their_text = edit.restored_text.as_deref().or(their_text.as_deref());
-    let mode = merge_modes(base.1.mode, ours.1.mode, theirs.1.mode);
-    Ok(our_text
-        .zip(their_text)
-        .map(|(ours, theirs)| (merge_texts(&base_text, &ours, theirs), mode)))
-}
-
-async fn create_subject(
-    workspace: &Workspace,
-    depot: &Depot<'_>,
-    constraints: &Constraints,
-    edit: Edit,
-    (mut current, is_unrelated): (WorkingFile, bool),
-) -> Result<Subject> {
-    let mut destination =
-        edit.is_rename().then(|| observe_path(workspace, &edit.new_path)).transpose()?;
-    for working in [&mut current].into_iter().chain(&mut destination) {
-        respell_absent_file(working, &edit.new_path);
-    }
-    // The file may have the new path already, saved or not.
-    let mut saved = current.file.clone();
-    if let Some(moved) = destination
-        .take_if(|new| new.key == current.key || (current.local.is_none() && new.local.is_some()))
-    {
-        if !moved.is_new() {
-            saved = moved.file.clone();
-        }
-        current = moved;
-    }
-    for WorkingFile { key, file, .. } in [&current].into_iter().chain(&destination) {
-        check_included(&constraints.included, key, &file.path)?;
-        check_unpinned(&constraints.prefix, &constraints.pins, [key.as_str()].into_iter())?;
-    }
-    if current.get_value() != edit.get_values()[0] || destination.is_some() {
-        check_synced(depot, &edit, &current).await?;
-    }
-    let is_lockable = [&current]
-        .into_iter()
-        .chain(&destination)
-        .any(|working| constraints.is_lockable(&working.key));
-    let merged = match edit.needs_merge(current.get_value()) && !is_lockable {
-        true => merge_edit(depot, &edit, &saved).await?,
-        false => None,
-    };
-    Ok(Subject { edit, current, is_unrelated, destination, merged })
-}
-
-async fn apply_subjects(
+async fn apply_edits(
     workspace: &mut Workspace,
-    depot: &Depot<'_>,
+    [depot, source]: [&Depot<'_>; 2],
     constraints: &Constraints,
     change: ChangeDocument,
-    subjects: Vec<Subject>,
+    edits: Vec<Edit>,
     policy: PickPolicy,
 ) -> Result<PickReport> {
-    let subjects = convert_sourceless_renames(remove_applied_renames(subjects));
-    let (mut plan, unmergeable) = plan_picks(constraints, &subjects, policy)?;
-    let mut respelled_paths = BTreeSet::new();
-    let mut report =
-        PickReport { change, conflicts: Vec::new(), unmergeable, edit: EditReport::default() };
-    for subject in &subjects {
-        let file = Some(&subject.current.file).filter(|file| file.is_tracked());
-        respelled_paths.extend(
-            file.into_iter().flat_map(|file| subject.edit.list_respelled_paths(&file.path)),
-        );
-    }
-    if !report.unmergeable.is_empty() {
-        return Ok(report);
-    }
-    let check_write = async |write: &Write| match write.local {
-        Some(_) => depot.check_content(&write.file).await,
-        None => Ok(()),
+    let convert_version = |version: Version| {
+        let path = source.prefix.get_relative_path(&version.path);
+        SavedFile::new(path, version.path.clone(), Base::from_version(&version))
     };
-    map_concurrently(&plan.writes, check_write).await?;
-    let has_conflicts =
-        |write: &&Write| matches!(&write.source, WriteSource::Text(text) if text.has_conflicts);
-    report.conflicts =
-        plan.writes.iter().filter(has_conflicts).map(|write| write.target.path.clone()).collect();
-    let written_keys: BTreeSet<_> =
-        plan.writes.iter().filter(|write| write.value.is_some()).map(|w| &w.key).collect();
-    let edits = subjects.into_iter().map(|subject| subject.edit);
-    let additions = edits.filter(|edit| edit.is_rename() || edit.get_values()[0].is_none());
-    let mut added_paths = Vec::from_iter(additions.map(|edit| edit.new_path));
-    added_paths.retain(|path| written_keys.contains(&fold_path(path)));
-    plan.respelled_paths = respelled_paths.clone();
-    keep_directory_spellings(&workspace.state, &mut plan)?;
-    report.edit = execute_edit(workspace, Some(depot), plan).await?;
-    let failed_keys = BTreeSet::from_iter(report.edit.failures.iter().map(|f| fold_path(&f.path)));
-    added_paths.retain(|path| !failed_keys.contains(&fold_path(path)));
-    respelled_paths.extend(list_added_spellings(&workspace.state, &added_paths)?);
-    respell_paths(workspace, depot, respelled_paths, &mut report.edit).await;
-    Ok(report)
+    let (mut base, mut theirs, mut start_ids) = (Vec::new(), Vec::new(), HashMap::new());
+    for Edit { before, after, restored_text: text } in edits {
+        start_ids.extend(before.as_ref().map(|v| (source.prefix.get_key(&v.path), v.id)));
+        base.extend(before.and_then(convert_version));
+        theirs.extend(after.and_then(convert_version).map(|saved| {
+            let value = text.as_ref().map(|text| FileValue::from_bytes(text, saved.value.mode));
+            SavedFile { value: value.unwrap_or(saved.value), text, ..saved }
+        }));
+    }
+    let mut files = pair_files(base, theirs);
+    let locate_file = async |file: &FileSides| {
+        let location = match source.prefix == depot.prefix {
+            true => locate_own_file(workspace, depot, file).await?,
+            false => locate_branch_file(workspace, depot, source, file).await?,
+        };
+        let Location { working, .. } = &location;
+        check_included(&constraints.included, &working.key, &working.file.path)?;
+        check_unpinned(&constraints.prefix, &constraints.pins, [&*working.key].into_iter())?;
+        if working.get_value() != file.get_saved_values()[0] || file.is_renamed() {
+            let start = file.base.as_ref().or(file.theirs.as_ref());
+            let start_id = start.and_then(|saved| start_ids.get(saved.get_key()));
+            check_synced(depot, start_id.copied(), working).await?;
+        }
+        Ok(location)
+    };
+    let locations = map_concurrently(&files, locate_file).await?;
+    assign_working_files(workspace, &mut files, &locations)?;
+    let options = MergeOptions { policy, overrides_renames: true };
+    let MergeOutcome { conflicts, unmergeable, edit } =
+        merge_into_workspace(workspace, depot, constraints, files, options).await?;
+    Ok(PickReport { change, conflicts, unmergeable, edit })
 }

@@ -22,8 +22,7 @@ use crate::commands::sync::update_files;
 use crate::commands::transfer::respell_paths;
 use crate::paths::{join_path, list_directories};
 use crate::plan::ancestry::Ancestry;
-use crate::plan::pick::get_saved_value;
-use crate::plan::renames::list_chained_renames;
+use crate::plan::renames::list_moved_files;
 use crate::plan::restore::{
     SavedValue, create_restore_write, create_reverted_state, create_unsynced_error,
     keep_directory_spellings, list_possible_copies, plan_revert, respell_absent_file,
@@ -34,7 +33,7 @@ use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
-use crate::state::file::{FileState, Head, HeadsByKey, Relation, is_conflict};
+use crate::state::file::{Base, FileState, Head, HeadsByKey, Source, is_conflict};
 use crate::state::pins::Pin;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
@@ -48,11 +47,7 @@ pub async fn revert_files(
 ) -> Result<SyncReport> {
     record_stored_save(workspace, Some(depot)).await?;
     record_local_spellings(workspace, named)?;
-    let mut renames = Vec::new();
-    for (old_key, new_key) in list_chained_renames(&workspace.prefix, &workspace.state)? {
-        let is_copy = workspace.state.find_file(&new_key, "")?.has_relation(Relation::Copy);
-        renames.extend((!is_copy).then_some((old_key, new_key)));
-    }
+    let mut renames = list_moved_files(&workspace.prefix, &workspace.state)?;
     let (selection, held) =
         (select_related_paths(workspace, named, &renames)?, workspace.state.get_locks()?.held);
     let files = workspace
@@ -165,7 +160,8 @@ pub async fn restore_file(
     let version =
         depot.cluster.resolve_version(&workspace.prefix.get_server_path(path)?, id_prefix).await?;
     let id = version.id;
-    let Some(saved) = get_saved_value(&Some(version)) else {
+    let base = Base::from_version(&version);
+    let Some(saved) = Source::new(version.path, base).zip(base.value) else {
         return Err(Error::Workspace(format!("version={id} is a deletion; choose its parent")));
     };
     let files = vec![(observe_path(workspace, path)?, Some(saved))];

@@ -13,8 +13,6 @@ pub struct Ancestry {
     /// The versions with content, in any order.
     history: Vec<Version>,
     predecessors: HashMap<VersionId, Vec<VersionId>>,
-    /// By the id of each version that moves a file over another, the last version of that other.
-    replaced_ids: HashMap<VersionId, VersionId>,
     /// Each parent of a move that belongs to another file, with an equal ancestor of the moved file.
     equal_ancestors: Vec<(VersionId, VersionId)>,
     /// The versions whose source has another path, which their change does not vacate.
@@ -78,7 +76,7 @@ impl Ancestry {
         };
         let origins = Vec::from_iter(ancestry.history.iter().filter_map(list_origins));
         ancestry.predecessors.extend(origins);
-        let (mut replaced_ids, mut equal_ancestors) = (HashMap::new(), Vec::new());
+        let mut equal_ancestors = Vec::new();
         for version in &ancestry.history {
             let moved_ids =
                 find_other_source(version).and_then(|id| ended.get(&(version.change, id)));
@@ -86,35 +84,12 @@ impl Ancestry {
             let (Some(moved_ids), Some(&parent)) = (moved_ids, parent) else { continue };
             // In `resolve --into`, the end of the old path also merges the deletion of an earlier rename.
             let is_replacement = moved_ids.iter().all(|id| hashes.contains_key(id));
-            replaced_ids.extend(is_replacement.then_some((version.id, parent)));
             let mut ids = ancestry.collect_ancestors(moved_ids);
             ids.retain(|id| *id != parent && hashes.get(id) == hashes.get(&parent));
             ids.retain(|&id| is_replacement || !ancestry.are_related(parent, id));
             equal_ancestors.extend(ids.into_iter().map(|id| (parent, id)));
         }
-        Self { replaced_ids, equal_ancestors, copy_ids, ..ancestry }
-    }
-
-    /// Returns the version with which the file of the version `id` got its path.
-    fn find_first_version(&self, mut id: VersionId) -> VersionId {
-        let versions: HashMap<_, _> = self.history.iter().map(|v| (v.id, v)).collect();
-        while let Some(version) = versions.get(&id).filter(|_| !self.replaced_ids.contains_key(&id))
-        {
-            let restored =
-                version.copied_from.as_ref().filter(|_| find_other_source(version).is_none());
-            match restored.map(|source| &source.id).or(version.parents.first()) {
-                Some(previous_id) if versions.contains_key(previous_id) => id = *previous_id,
-                _ => break,
-            }
-        }
-        id
-    }
-
-    /// Returns whether the file of the version `id` was moved over that of the version `other_id`.
-    pub fn has_replaced(&self, id: VersionId, other_id: VersionId) -> bool {
-        let replaced_id = self.replaced_ids.get(&self.find_first_version(id));
-        replaced_id
-            .is_some_and(|&id| self.find_first_version(id) == self.find_first_version(other_id))
+        Self { equal_ancestors, copy_ids, ..ancestry }
     }
 
     /// Returns `ids` and their ancestors.

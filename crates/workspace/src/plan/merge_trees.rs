@@ -112,6 +112,12 @@ pub fn merge_trees(base: &Tree, ours: &Tree, theirs: &Tree) -> MergedTree {
     MergedTree { files, path_conflicts }
 }
 
+/// Returns the `SamePath` and `FileAndDirectory` conflicts of `tree`.
+pub fn find_path_conflicts(tree: &Tree) -> Vec<PathConflict> {
+    let files = tree.iter().map(|(id, entry)| (*id, merge_entries(None, entry, entry)));
+    collisions::find_collisions(&files.collect())
+}
+
 /// Returns the side that has every change of both, or `None` if they conflict.
 fn choose_side<T: PartialEq>(base: Option<T>, ours: T, theirs: T) -> Option<Side> {
     if ours == theirs || base.as_ref() == Some(&theirs) {

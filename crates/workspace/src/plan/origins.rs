@@ -31,9 +31,9 @@ pub fn choose_origin(prefix: &Prefix, file: &FileState, source: Option<&Source>)
         (Some(parent), _) if parent.id == source.id => None,
         _ if source.relation == Relation::Copy => Some(Origin::Copy),
         (_, None) => Some(Origin::Merge),
+        (_, Some(key)) if key == fold_path(&file.path) => Some(Origin::Restore),
         (Some(parent), _) => (parent.file_id.is_some() && parent.file_id == source.file_id)
             .then_some(Origin::Restore),
-        (None, Some(key)) if key == fold_path(&file.path) => Some(Origin::Restore),
         (None, _) => Some(Origin::Copy),
     }
 }
@@ -57,7 +57,7 @@ impl Role {
 }
 
 /// Gives `Origin::Rename` to the successor of each file that leaves its path in the change `entries`.
-/// That is its only copy, or the only one that `cp` did not make.
+/// That is the only copy that `cp` did not make, or else the only copy of a deleted file.
 pub fn assign_renames(prefix: &Prefix, entries: &mut [PendingEntry], roles: &[Role]) {
     let vacated = entries.iter().enumerate().filter(|(index, _)| roles[*index].is_vacated);
     let vacated: HashMap<_, _> = vacated.map(|(index, e)| (fold_path(&e.path), index)).collect();
@@ -74,9 +74,8 @@ pub fn assign_renames(prefix: &Prefix, entries: &mut [PendingEntry], roles: &[Ro
     let mut successors = Vec::new();
     for (old, mut indexes) in copies {
         indexes.iter().for_each(|&index| entries[index].recorded_origin = Some(Origin::Copy));
-        // After `cp a b; rm a`, a file at `a` is an edit.
-        let is_edited = entries[old].value.is_some() && !entries[old].is_copy;
-        if indexes.len() > 1 || is_edited {
+        // After `cp a b`, a file at `a` is still the original.
+        if indexes.len() > 1 || entries[old].value.is_some() {
             indexes.retain(|&index| !roles[index].is_copy);
         }
         if let [new] = indexes[..] {

@@ -12,7 +12,7 @@ use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::selection::Selection;
 use crate::state::State;
-use crate::state::file::{FileState, FileValue, Source};
+use crate::state::file::{FileState, FileValue, Relation, Source};
 use crate::working_copy::get_local_value;
 
 /// Links each of `additions` to an unused one of `removals` for which `describe` gives the same.
@@ -140,17 +140,19 @@ pub fn record_restored_edits(prefix: &Prefix, plan: &mut Plan) {
 }
 
 /// Returns the old and the new key of each file with a source at another path, if `is_moved` accepts
-/// the key and the state of that path.
+/// the key and the state of that path, and the source.
 fn list_renames(
     prefix: &Prefix,
     state: &State,
-    mut is_moved: impl FnMut(&str, &FileState) -> bool,
+    mut is_moved: impl FnMut(&str, &FileState, &Source) -> bool,
 ) -> Result<Vec<(String, String)>> {
     let mut renames = Vec::new();
     for (key, file) in state.list_marked_files(&Selection::select_all())? {
         let Some(old_key) = find_source_key(prefix, &key, &file) else { continue };
         let old = state.find_file(&old_key, "")?;
-        if old.get_base_value().is_some() && is_moved(&old_key, &old) {
+        if old.get_base_value().is_some()
+            && file.source.is_some_and(|source| is_moved(&old_key, &old, &source))
+        {
             renames.push((old_key, key));
         }
     }
@@ -169,14 +171,27 @@ pub fn list_unsaved_renames(
     state: &State,
     mut has_file: impl FnMut(&str) -> bool,
 ) -> Result<Vec<(String, String)>> {
-    list_renames(prefix, state, |key, old| old.is_removed && !has_file(key))
+    list_renames(prefix, state, |key, old, _| old.is_removed && !has_file(key))
 }
 
 /// Like `list_unsaved_renames`, with the renames whose old path has another file now.
 pub fn list_chained_renames(prefix: &Prefix, state: &State) -> Result<Vec<(String, String)>> {
-    list_renames(prefix, state, |key, old| {
-        old.is_removed || find_source_key(prefix, key, old).is_some()
+    list_renames(prefix, state, |key, old, source| has_left(prefix, key, old, source))
+}
+
+/// Like `list_chained_renames`, without the files that `cp` made.
+pub fn list_moved_files(prefix: &Prefix, state: &State) -> Result<Vec<(String, String)>> {
+    list_renames(prefix, state, |key, old, source| {
+        source.relation != Relation::Copy && has_left(prefix, key, old, source)
     })
+}
+
+/// Returns whether the file of `source` has left its path `key`, whose state is `old`.
+fn has_left(prefix: &Prefix, key: &str, old: &FileState, source: &Source) -> bool {
+    let is_replaced = source.relation == Relation::SameFile
+        && old.get_base_id() == Some(source.id)
+        && old.source.as_ref().is_some_and(|other| other.id != source.id);
+    old.is_removed || is_replaced || find_source_key(prefix, key, old).is_some()
 }
 
 /// Returns `selection` with every path that a chain of `renames` connects to it.

@@ -1,13 +1,12 @@
 //! The paths that a file had and has.
 //!
-//! A rename is one change with a version whose copy source is a parent of a deletion, or of a
-//! version that puts another file at the old path.
+//! A rename is one change that ends a file at one path, and has a version with its id at another. Where
+//! no version has that id, the copies of the file are the candidates.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use deltastore_client::{Result, Version, ignore_error};
-use deltastore_model::{ChangeId, ErrorCode, FilePath, VersionId, fold_path};
-use tokio::sync::OnceCell;
+use deltastore_model::{ChangeId, ErrorCode, FilePath, Origin, VersionId, fold_path};
 
 use crate::plan::ancestry::Ancestry;
 use crate::plan::history::{collect_ancestors, list_final_deletions};
@@ -39,7 +38,7 @@ impl NewPaths {
 }
 
 impl Depot<'_> {
-    /// Returns the versions of `change` that are copies of one of `parents`.
+    /// Returns the versions of `change` that are copies of one of `parents`. A rename hides the others.
     pub(crate) async fn list_successors(
         &self,
         change: ChangeId,
@@ -50,12 +49,14 @@ impl Depot<'_> {
             Some(copies) => copies,
             None => {
                 let details = self.cluster.get_change(self.prefix.as_str(), change.into()).await?;
-                let mut copies = Copies::new();
+                let (mut copies, mut renames) = (Copies::new(), Copies::new());
                 for version in details.versions {
-                    if let Some(source) = version.copied_from {
-                        copies.entry(source.id).or_default().push((version.path, version.id));
-                    }
+                    let Some(source) = version.copied_from else { continue };
+                    let is_rename = version.origin == Some(Origin::Rename);
+                    let versions = if is_rename { &mut renames } else { &mut copies };
+                    versions.entry(source.id).or_default().push((version.path, version.id));
                 }
+                copies.extend(renames);
                 let mut copies_by_change = self.copies_by_change.borrow_mut();
                 copies_by_change.entry(change).or_insert(copies.into()).clone()
             }
@@ -134,59 +135,40 @@ impl Depot<'_> {
     }
 
     /// Follows the file with the version `start` through the log of `key`. A later file at that path
-    /// is another one, unless it has the content of this one or shares an ancestor with it.
+    /// is another one, unless it brings back a content of this one after its deletion.
     async fn trace_version(&self, key: &str, start: VersionId) -> Result<Continuation> {
-        let (log, ancestry) = (self.fetch_log(key, None).await?, OnceCell::new());
-        let get_ancestry = || ancestry.get_or_try_init(|| self.fetch_ancestry(key));
+        let log = self.fetch_log(key, None).await?;
         let merges = log.iter().filter(|version| !version.deleted && version.parents.len() > 1);
         let merged_ids: HashSet<_> = merges.flat_map(|version| &version.parents).collect();
-        let (mut content_ids, mut deletion_ids, mut hashes) =
-            (HashSet::new(), HashSet::new(), HashSet::new());
-        for version @ Version { id, parents, change, .. } in log.iter().rev() {
+        let ids: HashMap<_, _> = log.iter().map(|version| (version.id, version.file_id)).collect();
+        let (mut content_ids, mut other_ids) = (HashSet::new(), HashSet::new());
+        let (mut file_ids, mut hashes) = (HashSet::new(), HashSet::new());
+        for version @ Version { id, parents, deleted, .. } in log.iter().rev() {
             let follows_content = parents.iter().any(|id| content_ids.contains(id));
-            let source_id = version.copied_from.as_ref().map(|source| source.id);
-            let is_same_file = if *id == start {
-                true
-            } else if !follows_content && !parents.iter().any(|id| deletion_ids.contains(id)) {
-                false
-            } else if version.deleted {
-                deletion_ids.insert(*id);
-                if follows_content && !merged_ids.contains(id) {
-                    let successors = self.list_successors(*change, parents).await?;
-                    if !successors.is_empty() {
-                        return Ok(Continuation::Renamed(successors));
-                    }
-                }
-                false
-            } else if let Some((_, source_id)) = self.find_other_source(key, version)? {
-                let ancestry = get_ancestry().await?;
-                if follows_content && !ancestry.collect_ancestors(parents).contains(&source_id) {
-                    let successors = self.list_successors(*change, parents).await?;
-                    if !successors.is_empty() {
-                        return Ok(Continuation::Renamed(successors));
-                    }
-                }
-                ancestry.are_related(source_id, start)
-            } else if let (Some(source_id), &[parent]) = (source_id, &parents[..])
-                && follows_content
-                && !content_ids.contains(&source_id)
-                && get_ancestry().await?.has_replaced(parent, source_id)
+            if *id != start && !follows_content && !parents.iter().any(|id| other_ids.contains(id))
             {
-                // The replaced file returns, as by `undo` of the move, so this one leaves the path.
-                let successors = self.list_successors(*change, parents).await?;
+                continue;
+            }
+            // Without an origin, a restored version has the id of the file that it replaces.
+            let source = version.copied_from.as_ref().filter(|_| version.origin.is_none());
+            let file_id = source.and_then(|s| ids.get(&s.id)).unwrap_or(&version.file_id);
+            let has_id = *id == start || (!deleted && file_ids.contains(file_id));
+            // A later merge has decided against a deletion, but not against a rename over this file.
+            if !has_id && follows_content && !(*deleted && merged_ids.contains(id)) {
+                let mut successors = self.list_successors(version.change, parents).await?;
+                successors.retain(|(_, successor_id)| successor_id != id);
                 if !successors.is_empty() {
                     return Ok(Continuation::Renamed(successors));
                 }
-                deletion_ids.insert(*id);
-                false
-            } else {
-                follows_content
-                    || hashes.contains(&version.hash)
-                    || source_id.is_some_and(|id| content_ids.contains(&id))
-            };
-            if is_same_file {
+            }
+            let is_continued =
+                if follows_content { parents.len() > 1 } else { hashes.contains(&version.hash) };
+            if has_id || (!deleted && is_continued) {
                 content_ids.insert(*id);
+                file_ids.insert(version.file_id);
                 hashes.insert(version.hash);
+            } else {
+                other_ids.insert(*id);
             }
         }
         log.iter().flat_map(|version| &version.parents).for_each(|id| _ = content_ids.remove(id));
@@ -226,14 +208,11 @@ impl Depot<'_> {
                 };
                 let source_log =
                     ignore_error(self.fetch_log(&source_key, None).await, ErrorCode::Forbidden)?;
-                let is_rename = |other: &Version| {
-                    let is_replacement = || {
-                        other.parents.contains(&source_id)
-                            && matches!(self.find_other_source(&source_key, other), Ok(Some(_)))
-                    };
-                    other.change == version.change && (other.deleted || is_replacement())
+                let is_rename = |log: &Vec<Version>| {
+                    log.iter().any(|v| v.id == source_id && v.file_id == version.file_id)
+                        && log.iter().any(|v| v.change == version.change)
                 };
-                if let Some(source_log) = source_log.filter(|log| log.iter().any(is_rename)) {
+                if let Some(source_log) = source_log.filter(is_rename) {
                     keys.push(source_key.clone());
                     (current_key, id, log) = (source_key, source_id, source_log);
                     continue 'renames;
