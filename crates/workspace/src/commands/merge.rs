@@ -75,13 +75,13 @@ pub async fn plan_merge(
     options: MergeOptions,
 ) -> Result<MergePlan> {
     let neighbors = observe_neighbors(workspace, &files)?;
-    let mut merge = WorkingMerge::new(files, neighbors);
+    let mut merge = WorkingMerge::new(files, neighbors, options);
     let merge_text = async |(index, file, ours): (usize, &FileSides, Source)| {
         Ok(merge_versions(depot, file, &ours).await?.map(|text| (index, text)))
     };
     let texts = map_concurrently(merge.list_text_conflicts(constraints), merge_text).await?;
     texts.into_iter().flatten().for_each(|(index, text)| merge.set_text(index, text));
-    merge.create_plan(constraints, options)
+    merge.create_plan(&constraints.prefix)
 }
 
 /// Executes `plan` under the locks that it needs, and gives the names their new case.

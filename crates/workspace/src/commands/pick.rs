@@ -269,7 +269,7 @@ async fn apply_edits(
     };
     let locations = map_concurrently(&files, locate_file).await?;
     assign_working_files(workspace, &mut files, &locations)?;
-    let options = MergeOptions { policy, overrides_renames: true };
+    let options = MergeOptions { policy, overrides_renames: true, is_replacement: false };
     let MergeOutcome { conflicts, unmergeable, edit } =
         merge_into_workspace(workspace, depot, constraints, files, options).await?;
     Ok(PickReport { change, conflicts, unmergeable, edit })

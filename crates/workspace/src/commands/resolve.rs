@@ -508,8 +508,12 @@ async fn move_edit(
         depot.fetch_log(&new.key, None)
     )?;
     check_destination(workspace, depot, [&old, &new], &heads, is_forced).await?;
+    let moved = history.iter().find(|version| Some(version.id) == old.file.get_base_id());
+    // If the file was renamed to `destination`, the other files that had that path are no parents.
+    let file_id = moved.map(|v| v.file_id).filter(|id| new_log.iter().any(|v| v.file_id == *id));
     let contained = Ancestry::new(history).collect_contained_versions(&old.file, merged);
-    let parent = new_log.iter().find(|version| !version.deleted && contained.contains(&version.id));
+    let parent = (new_log.iter().filter(|v| file_id.is_none_or(|id| v.file_id == id)))
+        .find(|version| !version.deleted && contained.contains(&version.id));
     let path = if new.file.is_tracked() { &new.file.path } else { &heads[0].path };
     // A rename from `destination` to `key` is undone, or each of them would send the edit to the other.
     let mut undone_ids = Vec::new();

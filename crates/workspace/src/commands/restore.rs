@@ -9,11 +9,12 @@ use deltastore_model::{VersionId, fold_path};
 
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::permissions::update_permissions;
-use crate::commands::executor::{Applied, execute_edit, execute_plan};
+use crate::commands::executor::{Applied, execute_plan};
 use crate::commands::held_locks::settle_locks;
+use crate::commands::merge::{execute_merge, plan_merge};
 use crate::commands::observe::{
-    find_unsaved_renames, observe_each, observe_files, observe_keys, observe_path,
-    select_related_paths,
+    find_unsaved_renames, load_constraints, observe_each, observe_files, observe_keys,
+    observe_path, select_related_paths,
 };
 use crate::commands::restore::spellings::{fetch_parent_paths, list_former_spellings};
 use crate::commands::save::submit::record_stored_save;
@@ -22,18 +23,20 @@ use crate::commands::sync::update_files;
 use crate::commands::transfer::respell_paths;
 use crate::paths::{join_path, list_directories};
 use crate::plan::ancestry::Ancestry;
+use crate::plan::merge::sides::{FileSides, SavedFile};
+use crate::plan::merge::{MergeOptions, MergePlan};
 use crate::plan::renames::list_moved_files;
 use crate::plan::restore::{
-    SavedValue, create_restore_write, create_reverted_state, create_unsynced_error,
-    keep_directory_spellings, list_possible_copies, plan_revert, respell_absent_file,
+    create_reverted_state, create_unsynced_error, list_possible_copies, plan_revert,
 };
 use crate::plan::sync::ConflictPolicy;
+use crate::plan::tree::TreePath;
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
-use crate::state::file::{Base, FileState, Head, HeadsByKey, Source, is_conflict};
+use crate::state::file::{Base, FileState, Head, HeadsByKey, is_conflict};
 use crate::state::pins::Pin;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
@@ -161,7 +164,11 @@ pub async fn restore_file(
         depot.cluster.resolve_version(&workspace.prefix.get_server_path(path)?, id_prefix).await?;
     let id = version.id;
     let base = Base::from_version(&version);
-    let Some(saved) = Source::new(version.path, base).zip(base.value) else {
+    let Some(saved) = SavedFile::new(
+        workspace.prefix.get_relative_path(&version.path),
+        version.path.clone(),
+        base,
+    ) else {
         return Err(Error::Workspace(format!("version={id} is a deletion; choose its parent")));
     };
     let files = vec![(observe_path(workspace, path)?, Some(saved))];
@@ -173,7 +180,7 @@ pub async fn restore_file(
         &Selection::new(&[path]),
         files,
         &heads,
-        Plan::default(),
+        BTreeSet::new(),
         is_forced,
     )
     .await
@@ -184,12 +191,12 @@ pub async fn restore_file(
 /// failed to write that head, it is only returned as a failure.
 fn check_unchanged_files(
     workspace: &Workspace,
-    files: &[(WorkingFile, Option<SavedValue>)],
+    files: &[(WorkingFile, Option<SavedFile>)],
     heads: &HeadsByKey,
 ) -> Result<Vec<Failure>> {
     let mut failures = Vec::new();
     let files = BTreeMap::from_iter(files.iter().map(|(working, saved)| {
-        (&working.key, (working, saved.as_ref().map(|(_, value)| *value)))
+        (&working.key, (working, saved.as_ref().map(|saved| saved.value)))
     }));
     for (key, heads) in heads {
         let value = files.get(key).and_then(|(_, value)| *value);
@@ -239,7 +246,7 @@ async fn fetch_values(
     depot: &Depot<'_>,
     selection: &Selection,
     (target, policy): (&SyncTarget, ConflictPolicy),
-) -> Result<(BTreeMap<String, (String, SavedValue)>, Selection)> {
+) -> Result<(BTreeMap<String, SavedFile>, Selection)> {
     let included = &workspace.state.get_included()?;
     let request = TargetRequest { selection, included, target, needs_all_files: true };
     let Target { heads, tag_scope, readable, is_tag_partial, pin, incomplete_change, .. } =
@@ -259,8 +266,8 @@ async fn fetch_values(
         if let Some(Head { path, base, .. }) =
             heads.into_iter().rfind(|head| head.base.value.is_some())
         {
-            let saved = workspace.prefix.create_source(&path, Some(base))?.zip(base.value);
-            values.extend(saved.map(|saved| (key, (path, saved))));
+            let saved = SavedFile::new(&path, workspace.prefix.get_server_path(&path)?, base);
+            values.extend(saved.map(|saved| (key, saved)));
         }
     }
     if let (Some(Pin::Change(number)), Some(_)) = (pin, incomplete_change) {
@@ -270,7 +277,7 @@ async fn fetch_values(
     for key in
         BTreeSet::from_iter(directories.filter(|key| values.contains_key(*key)).map(String::from))
     {
-        conflicting_paths.extend(values.remove(&key).map(|(path, _)| path));
+        conflicting_paths.extend(values.remove(&key).map(|saved| saved.path.as_str().into()));
     }
     if let Some(path) = conflicting_paths.first().filter(|_| policy == ConflictPolicy::Fail) {
         return Err(Error::NeedsDecision(format!(
@@ -288,7 +295,7 @@ async fn add_former_values(
     depot: &Depot<'_>,
     selection: &Selection,
     target: (&SyncTarget, ConflictPolicy),
-    files: &mut [(WorkingFile, Option<SavedValue>)],
+    files: &mut [(WorkingFile, Option<SavedFile>)],
 ) -> Result<()> {
     let renames = find_unsaved_renames(workspace)?;
     let list_keys = async |(WorkingFile { key, file, .. }, _): &&mut (WorkingFile, _)| {
@@ -316,8 +323,8 @@ async fn add_former_values(
         let history = depot.fetch_history(keys.iter().chain([&working.key]).cloned().collect());
         let ancestry = Ancestry::new(history.await?);
         // Another file may have had one of those paths in `target`.
-        let mut found = keys.iter().filter_map(|key| Some((key, &values.get(key)?.1)));
-        let found = found.find(|(_, (version, _))| ancestry.are_related(version.id, id));
+        let mut found = keys.iter().filter_map(|key| Some((key, values.get(key)?)));
+        let found = found.find(|(_, saved)| ancestry.are_related(saved.source.id, id));
         *saved = found.filter(|(key, _)| !selection.contains(key)).map(|(_, saved)| saved.clone());
         Ok(())
     };
@@ -338,17 +345,17 @@ pub async fn restore_tree(
     let (mut values, covered) = fetch_values(workspace, depot, selection, target).await?;
     let mut states =
         BTreeMap::from_iter(workspace.state.list_files(&covered, |summary| summary.is_tracked)?);
-    for (key, (path, _)) in &values {
-        states.insert(key.clone(), workspace.state.find_file(key, path)?);
+    for (key, saved) in &values {
+        states.insert(key.clone(), workspace.state.find_file(key, saved.path.as_str())?);
     }
     if let Some(path) = selection.list_unmatched(states.keys()).first() {
         return Err(Error::Workspace(format!(
             "path={path:?} matches no file, now or in that tree"
         )));
     }
-    let paths = Vec::from_iter(values.values().map(|(path, _)| path.clone()));
+    let paths = Vec::from_iter(values.values().map(|saved| saved.path.as_str().to_owned()));
     let add_value = |working: WorkingFile| {
-        let saved = values.remove(&working.key).map(|(_, saved)| saved);
+        let saved = values.remove(&working.key);
         (working, saved)
     };
     let mut files = Vec::from_iter(
@@ -363,9 +370,9 @@ pub async fn restore_tree(
     let mut heads = fetch_target(&workspace.state, depot, &request).await?.heads;
     heads.retain(|key, _| covered.contains(key));
     let respelled_paths = list_former_spellings(&workspace.state, &covered, &paths)?;
-    let plan = Plan { respelled_paths, ..Plan::default() };
     let mut report =
-        restore_values(workspace, depot, selection, files, &heads, plan, is_forced).await?;
+        restore_values(workspace, depot, selection, files, &heads, respelled_paths, is_forced)
+            .await?;
     // The restored files may have brought back further directories.
     let respelled_paths = list_former_spellings(&workspace.state, &covered, &paths)?;
     respell_paths(workspace, depot, respelled_paths, &mut report).await;
@@ -398,42 +405,48 @@ async fn find_renamed_file(
     Ok(current.filter(|current| current.local.is_some() && current.file.is_tracked()))
 }
 
-/// Executes `plan`, and gives each of `files` its value. One that was renamed since gets its path back. If one is refused,
-/// none is written.
+/// Gives each of `files` its value, and the last names of `respelled_paths` their case. A file that was
+/// renamed since gets its path back. If one is refused, none is written.
 async fn restore_values(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
-    mut files: Vec<(WorkingFile, Option<SavedValue>)>,
+    mut files: Vec<(WorkingFile, Option<SavedFile>)>,
     heads: &HeadsByKey,
-    mut plan: Plan,
+    respelled_paths: BTreeSet<String>,
     is_forced: bool,
 ) -> Result<EditReport> {
     let failures = check_unchanged_files(workspace, &files, heads)?;
-    files.retain(|(working, saved)| working.get_value() != saved.as_ref().map(|(_, value)| *value));
+    files.retain(|(working, saved)| working.get_value() != saved.as_ref().map(|saved| saved.value));
     let (locks, renames) = (workspace.state.get_locks()?, find_unsaved_renames(workspace)?);
-    let prepare_file = async |(working, saved): &(WorkingFile, Option<SavedValue>)| {
-        let id = saved.as_ref().map(|(version, _)| version.id);
+    let prepare_file = async |(working, theirs): (WorkingFile, Option<SavedFile>)| {
+        let id = theirs.as_ref().map(|saved| saved.source.id);
         let renamed =
-            find_renamed_file(workspace, depot, (selection, &renames), working, id).await?;
-        for replaced in [working].into_iter().chain(&renamed).filter(|_| !is_forced) {
+            find_renamed_file(workspace, depot, (selection, &renames), &working, id).await?;
+        for replaced in [&working].into_iter().chain(&renamed).filter(|_| !is_forced) {
             replaced.check_replaceable(&locks)?;
             depot.check_stored(&replaced.key, &replaced.file).await?;
         }
-        Ok(renamed)
+        // The version may be one of a former path.
+        let theirs = theirs.map(|saved| match saved.get_key() == working.key {
+            true => saved,
+            false => SavedFile { path: TreePath::new(&working.file.path), ..saved },
+        });
+        let ours = renamed.or(Some(working).filter(|working| working.local.is_some()));
+        Ok(FileSides { base: None, ours, theirs })
     };
-    let renamed = map_concurrently(&files, prepare_file).await?;
-    for ((mut working, saved), renamed) in files.into_iter().zip(renamed) {
-        if let Some((version, _)) = &saved {
-            respell_absent_file(&mut working, workspace.prefix.get_relative_path(&version.path));
-        }
-        match (renamed, create_restore_write(working, saved)) {
-            (Some(renamed), write) => plan.add_rename(renamed.create_removal(), write),
-            (None, write) => plan.writes.push(write),
-        }
+    let files = map_concurrently(files, prepare_file).await?;
+    let options = MergeOptions { is_replacement: true, ..MergeOptions::default() };
+    let MergePlan { plan, unmergeable, .. } =
+        plan_merge(workspace, depot, &load_constraints(workspace)?, files, options).await?;
+    if let Some(path) = unmergeable.first() {
+        return Err(Error::Workspace(format!(
+            "nothing was changed, because path={path:?} is in the way of a restored file; move or \
+             remove it first"
+        )));
     }
-    keep_directory_spellings(&workspace.state, &mut plan)?;
-    let mut report = execute_edit(workspace, Some(depot), plan).await?;
+    let mut report =
+        execute_merge(workspace, depot, Plan { respelled_paths, ..plan }, Vec::new()).await?;
     report.failures.extend(failures);
     Ok(report)
 }

@@ -15,7 +15,7 @@ pub struct Ancestry {
     predecessors: HashMap<VersionId, Vec<VersionId>>,
     /// Each parent of a move that belongs to another file, with an equal ancestor of the moved file.
     equal_ancestors: Vec<(VersionId, VersionId)>,
-    /// The versions whose source has another path, which their change does not vacate.
+    /// The versions that are copies of another file.
     copy_ids: HashSet<VersionId>,
 }
 
@@ -28,68 +28,40 @@ pub fn find_other_source(version: &Version) -> Option<VersionId> {
 impl Ancestry {
     pub fn new(mut history: Vec<Version>) -> Self {
         // By change and parent, all parents of each version that ends a file at its path.
-        let (mut ended, mut vacated) = (HashMap::new(), HashSet::new());
+        let mut ended = HashMap::new();
         for version in history.iter().filter(|v| v.deleted || find_other_source(v).is_some()) {
             let Version { change, parents, .. } = version;
             ended.extend(parents.iter().map(|id| ((*change, *id), parents.clone())));
-            vacated.insert((*change, version.path.get_folded().to_owned()));
         }
-        let is_copy = |version: &&Version| {
-            let source = find_other_source(version).and(version.copied_from.as_ref());
-            source
-                .is_some_and(|source| !vacated.contains(&(version.change, fold_path(&source.path))))
-        };
-        let copy_ids = history.iter().filter(is_copy).map(|version| version.id).collect();
         history.retain(|version| !version.deleted);
-        let predecessors = history.iter().map(|version| (version.id, list_predecessors(version)));
-        let mut ancestry =
-            Self { predecessors: predecessors.collect(), history, ..Self::default() };
-        let find_copy =
-            |version: &Version| Some((version.change, version.copied_from.as_ref()?.id));
-        let copies: HashSet<_> = ancestry.history.iter().filter_map(find_copy).collect();
-        let hashes: HashMap<_, _> =
-            ancestry.history.iter().map(|version| (version.id, version.hash)).collect();
-        // A copy of another file replaces the content of its parent. Unless its change moves that parent
-        // away, two kinds are edits of it instead: a move onto an earlier content of the same file, as by
-        // `resolve --into`, and an exact copy of a relative, as by `undo` or `cherry-pick`.
-        let list_origins = |version: &Version| {
-            let source_id = find_other_source(version)?;
-            let moved_ids = ended.get(&(version.change, source_id));
-            let is_edit = |parent: &VersionId| match moved_ids {
-                Some(ids) => {
-                    let ancestors = ancestry.collect_ancestors(ids);
-                    ancestors.iter().any(|id| hashes.get(id) == hashes.get(parent))
+        let versions: HashMap<_, _> = history.iter().map(|version| (version.id, version)).collect();
+        let (mut ancestry, mut moves) = (Self::default(), Vec::new());
+        for version in &history {
+            let mut ids = list_predecessors(version);
+            if let Some(source_id) = find_other_source(version) {
+                let has_file_id = |id| versions.get(id).map(|v| v.file_id == version.file_id);
+                let parent = version.parents.first();
+                if parent.and_then(has_file_id) == Some(false) && versions.contains_key(&source_id)
+                {
+                    ids = vec![source_id];
                 }
-                None => {
-                    hashes[&source_id] == version.hash && ancestry.are_related(*parent, source_id)
+                // A rename has one source, so the end of its old path has the heads that it merges.
+                let moved_ids = ended.get(&(version.change, source_id));
+                ids.extend(moved_ids.into_iter().flatten());
+                moves.extend(parent.and_then(|id| versions.get(id)).zip(moved_ids));
+                if moved_ids.is_none() && has_file_id(&source_id) != Some(true) {
+                    ancestry.copy_ids.insert(version.id);
                 }
-            };
-            let is_replaced = |parent: &VersionId| {
-                [&source_id, parent].iter().all(|id| hashes.contains_key(id))
-                    && (copies.contains(&(version.change, *parent)) || !is_edit(parent))
-            };
-            let is_replacement = version.parents.first().is_some_and(is_replaced);
-            let mut ids = if is_replacement { vec![source_id] } else { list_predecessors(version) };
-            // A rename has one source, so the end of its old path has the heads that it merges.
-            ids.extend(moved_ids.into_iter().flatten());
-            Some((version.id, ids))
-        };
-        let origins = Vec::from_iter(ancestry.history.iter().filter_map(list_origins));
-        ancestry.predecessors.extend(origins);
-        let mut equal_ancestors = Vec::new();
-        for version in &ancestry.history {
-            let moved_ids =
-                find_other_source(version).and_then(|id| ended.get(&(version.change, id)));
-            let parent = version.parents.first().filter(|id| hashes.contains_key(id));
-            let (Some(moved_ids), Some(&parent)) = (moved_ids, parent) else { continue };
-            // In `resolve --into`, the end of the old path also merges the deletion of an earlier rename.
-            let is_replacement = moved_ids.iter().all(|id| hashes.contains_key(id));
-            let mut ids = ancestry.collect_ancestors(moved_ids);
-            ids.retain(|id| *id != parent && hashes.get(id) == hashes.get(&parent));
-            ids.retain(|&id| is_replacement || !ancestry.are_related(parent, id));
-            equal_ancestors.extend(ids.into_iter().map(|id| (parent, id)));
+            }
+            ancestry.predecessors.insert(version.id, ids);
         }
-        Self { equal_ancestors, copy_ids, ..ancestry }
+        for (parent, moved_ids) in moves {
+            let ancestors = ancestry.collect_ancestors(moved_ids);
+            let equal = (ancestors.iter().filter_map(|id| versions.get(id)))
+                .filter(|other| other.hash == parent.hash && other.file_id != parent.file_id);
+            ancestry.equal_ancestors.extend(equal.map(|other| (parent.id, other.id)));
+        }
+        Self { history, ..ancestry }
     }
 
     /// Returns `ids` and their ancestors.

@@ -18,6 +18,7 @@ use crate::plan::resolve::find_origin;
 use crate::plan::text::MergedText;
 use crate::plan::tree::{Tree, TreeEntry, TreePath};
 use crate::plan::{Plan, WorkingFile};
+use crate::prefix::Prefix;
 use crate::state::file::{FileMode, FileValue, Source};
 
 /// What to do with a file that both sides changed and that does not merge.
@@ -38,6 +39,8 @@ pub struct MergeOptions {
     /// Lets their rename or deletion of a file apply although we have renamed it. Otherwise that is a
     /// conflict.
     pub overrides_renames: bool,
+    /// Takes `ours` of the given files for `base`, so that they become `theirs`. Only paths can conflict.
+    pub is_replacement: bool,
 }
 
 /// The result of `WorkingMerge::create_plan`.
@@ -60,6 +63,7 @@ pub struct WorkingMerge {
     /// By key, the working files at the paths of `theirs`, present or not.
     destinations: HashMap<String, WorkingFile>,
     merged: Vec<Option<MergedFile>>,
+    options: MergeOptions,
     /// By the index of the file.
     texts: HashMap<usize, MergedText>,
 }
@@ -79,7 +83,13 @@ fn collect_tree(entries: impl Iterator<Item = Option<TreeEntry>>) -> Tree {
 impl WorkingMerge {
     /// `neighbors` are the working files at, above and below each path of `theirs` that is not that of
     /// `ours`. Those at such a path are needed even if they are absent.
-    pub fn new(mut files: Vec<FileSides>, neighbors: Vec<WorkingFile>) -> Self {
+    pub fn new(
+        mut files: Vec<FileSides>,
+        neighbors: Vec<WorkingFile>,
+        options: MergeOptions,
+    ) -> Self {
+        let replaced = files.iter().filter(|_| options.is_replacement);
+        let replaced = collect_tree(replaced.map(FileSides::get_our_entry));
         let ours = files.iter().filter_map(|file| Some(file.ours.as_ref()?.key.clone()));
         let mut known_keys: HashSet<_> = ours.collect();
         for working in &neighbors {
@@ -90,10 +100,11 @@ impl WorkingMerge {
         let [base, ours, theirs] =
             [FileSides::get_base_entry, FileSides::get_our_entry, FileSides::get_their_entry]
                 .map(|get_entry| collect_tree(files.iter().map(get_entry)));
-        let mut tree = merge_trees(&base, &ours, &theirs);
+        let mut tree =
+            merge_trees(if options.is_replacement { &replaced } else { &base }, &ours, &theirs);
         let merged = (0..files.len()).map(|index| tree.files.remove(&create_id(index))).collect();
         let destinations = neighbors.into_iter().map(|w| (w.key.clone(), w)).collect();
-        Self { files, destinations, merged, texts: HashMap::new() }
+        Self { files, destinations, merged, options, texts: HashMap::new() }
     }
 
     /// Returns the files whose contents conflict and may be merged by lines, each with its index and the
@@ -136,7 +147,8 @@ impl WorkingMerge {
 
     /// Returns what becomes of the file `index`, and whether the policy had to choose a side for that.
     /// `PickPolicy::Report` chooses ours.
-    fn decide_file(&self, index: usize, options: MergeOptions) -> (Option<TreeEntry>, bool) {
+    fn decide_file(&self, index: usize) -> (Option<TreeEntry>, bool) {
+        let options = self.options;
         let (file, takes_theirs) = (&self.files[index], options.policy == PickPolicy::Take);
         let (base, mut has_conflict) = (file.base.as_ref(), false);
         let mut choose_side = || {
@@ -183,7 +195,7 @@ impl WorkingMerge {
     /// Makes the paths of `results` compatible. Of a file that arrives at a path and one in its way,
     /// `PickPolicy::Take` removes the second, and the others cancel the change of the first. Returns the
     /// files in the way.
-    fn separate_paths(&self, results: &mut [Option<TreeEntry>], policy: PickPolicy) -> Vec<usize> {
+    fn separate_paths(&self, results: &mut [Option<TreeEntry>]) -> Vec<usize> {
         let mut obstacles = Vec::new();
         loop {
             let mut has_changed = false;
@@ -198,7 +210,10 @@ impl WorkingMerge {
                 };
                 let (staying, arriving): (Vec<_>, Vec<_>) = (ids.into_iter().map(get_index))
                     .partition(|&index| self.files[index].stays_at(results[index].as_ref()));
-                if policy == PickPolicy::Take && !staying.is_empty() && !arriving.is_empty() {
+                if self.options.policy == PickPolicy::Take
+                    && !staying.is_empty()
+                    && !arriving.is_empty()
+                {
                     staying.iter().for_each(|&index| results[index] = None);
                 } else {
                     arriving.iter().for_each(|&i| results[i] = self.files[i].get_our_entry());
@@ -212,16 +227,12 @@ impl WorkingMerge {
         }
     }
 
-    /// Applies `options` to the conflicts, and returns the writes that give the working tree the result.
-    pub fn create_plan(
-        self,
-        constraints: &Constraints,
-        options: MergeOptions,
-    ) -> Result<MergePlan> {
-        let decisions = (0..self.files.len()).map(|index| self.decide_file(index, options));
+    /// Applies the options to the conflicts, and returns the writes that give the working tree the result.
+    pub fn create_plan(self, prefix: &Prefix) -> Result<MergePlan> {
+        let decisions = (0..self.files.len()).map(|index| self.decide_file(index));
         let (mut results, conflicts): (Vec<_>, Vec<_>) = decisions.unzip();
         let mut conflicting = BTreeSet::from_iter((0..results.len()).filter(|&i| conflicts[i]));
-        conflicting.extend(self.separate_paths(&mut results, options.policy));
+        conflicting.extend(self.separate_paths(&mut results));
 
         let mut merge_plan = MergePlan::default();
         for (index, (file, result)) in self.files.iter().zip(&results).enumerate() {
@@ -237,12 +248,12 @@ impl WorkingMerge {
             let destination = path.map(|path| self.get_destination(path));
             merge_plan.affected.extend(file.ours.iter().cloned().chain(destination));
         }
-        if options.policy == PickPolicy::Report && !conflicting.is_empty() {
+        if self.options.policy == PickPolicy::Report && !conflicting.is_empty() {
             let paths = conflicting.into_iter().filter_map(|index| self.files[index].get_path());
             merge_plan.unmergeable =
                 BTreeSet::from_iter(paths.map(String::from)).into_iter().collect();
         } else {
-            merge_plan.plan = self.plan_writes(&constraints.prefix, &results)?;
+            merge_plan.plan = self.plan_writes(prefix, &results)?;
         }
         Ok(merge_plan)
     }

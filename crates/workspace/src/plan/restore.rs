@@ -7,11 +7,11 @@ use deltastore_model::fold_path;
 
 use crate::paths::join_path;
 use crate::plan::spelling::{find_recorded_name, get_name, list_prefixes};
-use crate::plan::{Plan, WorkingFile, Write, WriteSource};
+use crate::plan::{Plan, WorkingFile, Write};
 use crate::prefix::Prefix;
 use crate::selection::Selection;
 use crate::state::State;
-use crate::state::file::{FileState, FileValue, Head, Relation, Source, is_conflict};
+use crate::state::file::{FileState, Head, Relation, is_conflict};
 
 /// Returns `file` without its marks, and with the spelling of its parent.
 pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
@@ -99,14 +99,6 @@ pub fn create_unsynced_error(path: &str, heads: &[Head]) -> Error {
     })
 }
 
-/// Gives an absent file without a saved content the spelling `path`, if that names it. The state has the
-/// spelling of its last deletion.
-pub fn respell_absent_file(working: &mut WorkingFile, path: &str) {
-    if working.local.is_none() && !working.file.is_tracked() && fold_path(path) == working.key {
-        working.file.path = path.into();
-    }
-}
-
 /// Gives the files that `plan` adds the present names of those of their directories that have other files.
 pub fn keep_directory_spellings(state: &State, plan: &mut Plan) -> Result<()> {
     let mut recorded_names = HashMap::new();
@@ -125,24 +117,4 @@ pub fn keep_directory_spellings(state: &State, plan: &mut Plan) -> Result<()> {
         target.path = path;
     }
     Ok(())
-}
-
-/// A saved version with its value.
-pub type SavedValue = (Source, FileValue);
-
-/// Returns the write that gives `working` the value `saved`, or removes it. It keeps its parent, so
-/// the next save makes that value the newest.
-pub fn create_restore_write(working: WorkingFile, saved: Option<SavedValue>) -> Write {
-    let Some((version, value)) = saved else { return working.create_removal() };
-    // An unsaved change of case stays unsaved work.
-    let is_respelled =
-        working.file.source.is_some() && !version.path.as_str().ends_with(&working.file.path);
-    let source = Some(version.clone())
-        .filter(|_| is_respelled || Some(value) != working.file.get_base_value());
-    let target = FileState { source, is_removed: false, ..working.file.clone() };
-    working.create_write_from(
-        target,
-        Some(value),
-        WriteSource::Version(version.to_reference().into()),
-    )
 }

@@ -276,6 +276,19 @@ impl Model {
         assert_eq!(actual, expected);
     }
 
+    /// No rename, merge or interruption gives a file a second id.
+    pub fn check_file_ids(&self) {
+        let store = self.store.borrow();
+        for identity in IDENTITIES {
+            let versions = store.changes.iter().flatten().filter(|version| {
+                let path = version.path.get_folded();
+                !version.deleted && path.starts_with(PREFIXES[0]) && path.ends_with(identity)
+            });
+            let file_ids = BTreeSet::from_iter(versions.map(|version| version.file_id));
+            assert_eq!(file_ids.len(), 1, "{identity} has several file ids");
+        }
+    }
+
     /// Without further faults, the commands that the hints name lead to one tree.
     pub async fn check_convergence(&mut self) {
         self.has_faults = false;

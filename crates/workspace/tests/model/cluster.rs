@@ -38,6 +38,8 @@ pub struct Store {
     pub lists_unrecorded_saves: bool,
     /// Logs and listings lack this many of the last changes, as at a lagging site.
     pub lagging_change_count: usize,
+    /// Whether saves lose their origins, as if a release through 0.3.1 had sent them.
+    pub omits_origins: bool,
     /// Whether polls report no numbers, as during an outage of the log.
     pub lacks_numbers: bool,
     /// By user, the folded paths and the hashes of the last delayed save.
@@ -190,7 +192,7 @@ impl Store {
             id: change.get_version_id(index),
             file_id: FileId::default(),
             forced: false,
-            origin: recorded_origin,
+            origin: recorded_origin.filter(|_| !self.omits_origins),
             storage_key: origin
                 .as_ref()
                 .or(parent.first())

@@ -4,6 +4,7 @@
 //! no save is forced over a lock, and that lockable files never conflict. Even seeds only edit, rename
 //! and merge: there each file and each edit must survive, whatever the order of the renames, and
 //! no file gets a second name without a conflict.
+//! Two seeds in seven begin with a history without origins.
 //! `DELTASTORE_MODEL_SEEDS=100..200` runs other seeds, and prints the steps of one that fails.
 
 mod ancestry;
@@ -90,9 +91,11 @@ fn create_model(seed: u64) -> Model {
 
 fn run_seed(seed: u64, mut model: Model) -> std::thread::Result<BTreeMap<String, usize>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let is_upgraded = seed % 7 < 2;
     let run = async {
         model.create_project().await;
-        for _ in 0..STEP_COUNT {
+        for index in 0..STEP_COUNT {
+            model.store.borrow_mut().omits_origins = is_upgraded && index < STEP_COUNT * 2 / 3;
             match model.uses_other_programs {
                 true => model.run_step_with_other_programs().await,
                 false => model.run_step().await,
@@ -103,6 +106,9 @@ fn run_seed(seed: u64, mut model: Model) -> std::thread::Result<BTreeMap<String,
             model.check_unfinished_writes().await;
         }
         model.check_convergence().await;
+        if model.is_lossless && !model.uses_other_programs && !is_upgraded {
+            model.check_file_ids();
+        }
     };
     let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(run)));
     result.inspect_err(|_| println!("seed={seed}\n{}", model.steps.join("\n")))?;

@@ -8,13 +8,12 @@ use crate::paths::join_path;
 use crate::plan::merge::WorkingMerge;
 use crate::plan::renames::create_renamed_state;
 use crate::plan::resolve::create_merge_write;
-use crate::plan::restore::create_restore_write;
 use crate::plan::spelling::{get_name, list_prefixes};
 use crate::plan::text::MergedText;
 use crate::plan::tree::TreeEntry;
-use crate::plan::{Plan, WorkingFile, Write};
+use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
-use crate::state::file::FileValue;
+use crate::state::file::{FileState, FileValue, Source};
 
 /// Returns the file and the directories of `path` that `new_path` spells otherwise, each with its new name.
 fn list_respelled_paths<'a>(path: &'a str, new_path: &'a str) -> impl Iterator<Item = String> {
@@ -22,6 +21,17 @@ fn list_respelled_paths<'a>(path: &'a str, new_path: &'a str) -> impl Iterator<I
         let directory = old.trim_end_matches('/').rsplit_once('/').map_or("", |split| split.0);
         (get_name(old) != get_name(new)).then(|| join_path(directory, get_name(new)))
     })
+}
+
+/// Returns the write that gives `working` the content of `version`. It keeps its parent, so the next save
+/// makes `value` the newest.
+fn create_version_write(working: WorkingFile, version: Source, value: FileValue) -> Write {
+    let (file, reference) = (&working.file, version.to_reference());
+    // An unsaved change of case stays unsaved work.
+    let is_respelled = file.source.is_some() && !version.path.as_str().ends_with(&file.path);
+    let source = Some(version).filter(|_| is_respelled || Some(value) != file.get_base_value());
+    let target = FileState { source, is_removed: false, ..file.clone() };
+    working.create_write_from(target, Some(value), WriteSource::Version(reference.into()))
 }
 
 impl WorkingMerge {
@@ -47,7 +57,7 @@ impl WorkingMerge {
             (None, None) => None,
         };
         if let Some(source) = source {
-            return Ok(create_restore_write(working, Some((source, value))));
+            return Ok(create_version_write(working, source, value));
         }
         let text = match theirs.and_then(|theirs| theirs.text.clone()) {
             Some(bytes) => MergedText { bytes, ..MergedText::default() },
