@@ -357,6 +357,9 @@ pub struct SyncReport {
     pub pin: Option<Pin>,
     /// Whether the token's rights hide, or may hide, files of the target.
     pub is_partial: bool,
+    /// If only denials of the access rules make it partial: their folded paths.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub denied_paths: Vec<String>,
     /// The change up to which the target has only a part of a branch or of a save.
     pub incomplete_change: Option<u64>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -385,7 +388,12 @@ impl SyncReport {
             || self.incomplete_change.is_some()
             || self.is_tag_partial
             || !self.late_writes.is_empty()
-            || (self.pin.is_some() && (self.is_partial || !self.open.is_empty()))
+            || (self.pin.is_some() && (self.needs_includes() || !self.open.is_empty()))
+    }
+
+    /// Returns whether the selection is wider than what the token was granted.
+    pub fn needs_includes(&self) -> bool {
+        self.is_partial && self.denied_paths.is_empty()
     }
 
     pub fn add_differences(

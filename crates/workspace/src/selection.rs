@@ -7,16 +7,41 @@ use serde::{Deserialize, Serialize};
 
 use crate::paths::list_directories;
 
+/// Starts an excluded path in the stored form. No path contains it.
+const EXCLUSION_MARK: char = '\\';
+
 /// A set of files and directories, relative to the workspace root. The empty path is the root.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Vec<String>", into = "Vec<String>")]
 pub struct Selection {
     keys: BTreeSet<String>,
+    /// The paths below `keys` that an access rule denies. The innermost path of both sets decides.
+    excluded: BTreeSet<String>,
+}
+
+impl From<Vec<String>> for Selection {
+    fn from(stored: Vec<String>) -> Self {
+        let excluded = stored.iter().filter_map(|key| key.strip_prefix(EXCLUSION_MARK));
+        let excluded = excluded.map(String::from).collect();
+        Self {
+            keys: stored.into_iter().filter(|key| !key.starts_with(EXCLUSION_MARK)).collect(),
+            excluded,
+        }
+    }
+}
+
+impl From<Selection> for Vec<String> {
+    fn from(Selection { keys, excluded }: Selection) -> Self {
+        keys.into_iter()
+            .chain(excluded.iter().map(|key| format!("{EXCLUSION_MARK}{key}")))
+            .collect()
+    }
 }
 
 /// Collects folded paths. No paths select nothing.
 impl FromIterator<String> for Selection {
     fn from_iter<T: IntoIterator<Item = String>>(keys: T) -> Self {
-        Self { keys: keys.into_iter().collect() }
+        Self { keys: keys.into_iter().collect(), excluded: BTreeSet::new() }
     }
 }
 
@@ -25,21 +50,45 @@ impl Selection {
     pub fn new<T: AsRef<str>>(paths: &[T]) -> Self {
         match paths {
             [] => Self::select_all(),
-            _ => Self { keys: paths.iter().map(|path| fold_path(path.as_ref())).collect() },
+            _ => paths.iter().map(|path| fold_path(path.as_ref())).collect(),
         }
     }
 
     pub fn select_all() -> Self {
-        Self { keys: BTreeSet::from([String::new()]) }
+        Self::from_iter([String::new()])
+    }
+
+    /// Selects the paths whose innermost one of `keys` satisfies `is_selected`.
+    pub fn from_boundaries<'a>(
+        keys: impl Iterator<Item = &'a str>,
+        is_selected: impl Fn(&str) -> bool,
+    ) -> Self {
+        let mut selection = Self::default();
+        // A directory precedes its contents.
+        for key in BTreeSet::from_iter(keys) {
+            match (selection.contains(key), is_selected(key)) {
+                (false, true) => selection.keys.insert(key.into()),
+                (true, false) => selection.excluded.insert(key.into()),
+                _ => false,
+            };
+        }
+        selection
     }
 
     /// Returns this selection and the folded `keys`.
     pub fn add_keys(&self, keys: impl IntoIterator<Item = String>) -> Self {
-        self.keys.iter().cloned().chain(keys).collect()
+        let mut added = Self::from_iter(keys);
+        added.excluded = self.excluded.iter().filter(|key| !added.contains(key)).cloned().collect();
+        added.keys.extend(self.keys.iter().cloned());
+        added
+    }
+
+    fn has_root(&self) -> bool {
+        self.keys.first().is_some_and(String::is_empty)
     }
 
     pub fn is_all(&self) -> bool {
-        self.keys.first().is_some_and(String::is_empty)
+        self.has_root() && self.excluded.is_empty()
     }
 
     /// Returns the selected paths, other than the root, that contain none of `keys`.
@@ -62,7 +111,12 @@ impl Selection {
     }
 
     pub fn contains(&self, key: &str) -> bool {
-        self.is_all() || self.find_matches(key).next().is_some()
+        if self.excluded.is_empty() {
+            return self.has_root() || self.find_matches(key).next().is_some();
+        }
+        let is_boundary = |path: &&str| self.keys.contains(*path) || self.excluded.contains(*path);
+        let innermost = list_directories(key).chain([key]).rfind(is_boundary);
+        innermost.map_or(self.has_root(), |path| self.keys.contains(path))
     }
 
     /// Returns whether `key` itself was given.
@@ -70,16 +124,24 @@ impl Selection {
         self.keys.contains(key)
     }
 
-    /// Returns the selected paths that are below no other, folded.
+    /// Returns the selected paths that are below no other, folded. They may have excluded parts.
     pub fn list_roots(&self) -> impl Iterator<Item = &str> {
-        let is_root =
-            |key: &&str| key.is_empty() || (!self.is_all() && self.find_matches(key).count() == 1);
+        let is_root = |key: &&str| {
+            key.is_empty() || (!self.has_root() && self.find_matches(key).count() == 1)
+        };
         self.keys.iter().map(String::as_str).filter(is_root)
     }
 
     pub fn intersect(&self, other: &Self) -> Self {
-        let own = self.list_roots().filter(|key| other.contains(key));
-        own.chain(other.list_roots().filter(|key| self.contains(key))).map(String::from).collect()
+        let sets = [&self.keys, &self.excluded, &other.keys, &other.excluded];
+        let keys = sets.into_iter().flatten().map(String::as_str);
+        Self::from_boundaries(keys, |key| self.contains(key) && other.contains(key))
+    }
+
+    /// Returns the selected paths that `readable` excludes, unless it also lacks a selected root.
+    pub fn list_denied(&self, readable: &Self) -> Vec<String> {
+        let has_roots = self.list_roots().all(|root| readable.contains(root));
+        readable.excluded.iter().filter(|key| has_roots && self.contains(key)).cloned().collect()
     }
 
     /// Returns whether `key` or any path below it is selected.
@@ -101,5 +163,24 @@ mod tests {
         assert!(selection.contains("art/hero") && selection.contains("art/hero/a.png"));
         assert!(!selection.contains("art/hero.png") && !selection.contains("art"));
         assert!(selection.intersects("art") && !selection.intersects("ar"));
+    }
+
+    #[test]
+    fn innermost_boundary_decides_also_after_storage() {
+        let boundaries = ["", "art/secret", "art/secret/shared"].into_iter();
+        let selection = Selection::from_boundaries(boundaries, |key| key != "art/secret");
+        let stored: Selection =
+            postcard::from_bytes(&postcard::to_stdvec(&selection).unwrap()).unwrap();
+        let keys = ["a", "art/a", "art/secret/a", "art/secret/shared/a", "art/secrets"];
+        let select = |selection: &Selection| keys.map(|key| selection.contains(key));
+        assert_eq!(select(&stored), [true, true, false, true, true]);
+        assert_eq!(
+            select(&stored.intersect(&Selection::new(&["art"]))),
+            [false, true, false, true, true]
+        );
+        assert!(!stored.is_all() && stored.add_keys(["art".into()]).is_all());
+        assert_eq!(Vec::from_iter(stored.list_roots()), [""]);
+        let old_form = postcard::to_stdvec(&BTreeSet::from(["art"])).unwrap();
+        assert_eq!(postcard::to_stdvec(&Selection::new(&["art"])).unwrap(), old_form);
     }
 }

@@ -68,7 +68,7 @@ fn print_sync_warnings(report: &SyncReport) {
             "the depot's log has changed, as after a restore from a backup",
         ),
         (
-            report.is_partial,
+            report.needs_includes(),
             "the token's rights hide a part of this tree; name the readable directories with --include",
         ),
         (
@@ -82,6 +82,12 @@ fn print_sync_warnings(report: &SyncReport) {
         (report.is_tag_ambiguous, "an earlier release stored other trees under this tag name too"),
     ];
     warnings.iter().filter(|(applies, _)| *applies).for_each(|(_, message)| print_warning(message));
+    if let Some(path) =
+        report.denied_paths.first().filter(|_| report.is_partial && report.pin.is_some())
+    {
+        let count = format_count(report.denied_paths.len(), "path");
+        print_warning(&format!("the access rules hide {count} of this tree, such as {path:?}"));
+    }
     for path in &report.unmatched_includes {
         print_warning(&format!("the included path={path:?} has no files"));
     }

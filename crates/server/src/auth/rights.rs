@@ -38,7 +38,7 @@ pub fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
 /// prefix it would match nothing.
 pub fn check_right(right: &str) -> Result<()> {
     let cause = if right.starts_with(['-', '!', '^']) {
-        "is an exclusion; grant each allowed directory instead"
+        "is an exclusion; use `deltastore access deny`"
     } else if right.contains(['*', '?']) || right.ends_with("...") || right.contains("/.../") {
         "has a wildcard; name the directory, which covers everything in it, or '' for all"
     } else {
@@ -131,6 +131,10 @@ impl Principal {
 
     pub fn get_user(&self) -> &str {
         &self.identity.grant.user
+    }
+
+    pub fn is_changed_by_rules(&self) -> bool {
+        self.is_changed_by_rules
     }
 
     pub fn is_member(&self, group: &str) -> bool {

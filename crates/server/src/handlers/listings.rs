@@ -2,11 +2,12 @@
 
 use std::collections::HashSet;
 
-use deltastore_cluster::ListRequest;
+use deltastore_cluster::{FeedPage, ListRequest};
 use deltastore_model::api::*;
 use deltastore_model::limits::{MESSAGE_BYTES_MAX, PAGE_ENTRY_COUNT_MAX};
 use deltastore_model::{
-    ContentHash, ErrorCode, FileHeads, PathPrefix, Result, Version, VersionId, has_conflict,
+    ContentHash, ErrorCode, FileHeads, PathPrefix, PathSet, Result, Version, VersionId,
+    has_conflict,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
@@ -145,6 +146,39 @@ impl Call {
     }
 }
 
+/// A feed omits the denied files for good, so its cursor is valid only while the rules give the same
+/// readable paths.
+impl Call {
+    fn compute_rights_tag(&self, prefix: &PathPrefix) -> String {
+        let paths = postcard::to_stdvec(&self.principal.select_readable(prefix));
+        format!("{:.16}", blake3::hash(&paths.expect("paths are serializable")).to_hex())
+    }
+
+    fn bind_feed_cursor(&self, prefix: &PathPrefix, cursor: String) -> String {
+        match self.principal.is_changed_by_rules() {
+            true => format!("{cursor}.{}", self.compute_rights_tag(prefix)),
+            false => cursor,
+        }
+    }
+
+    /// Returns the page after `cursor` of the feed of `paths`, which are readable and under `prefix`.
+    pub async fn read_feed(
+        &self,
+        prefix: &PathPrefix,
+        paths: &PathSet,
+        cursor: &str,
+        limit: usize,
+    ) -> Result<FeedPage> {
+        let (cursor, tag) = cursor.split_once('.').unwrap_or((cursor, ""));
+        if !tag.is_empty() && tag != self.compute_rights_tag(prefix) {
+            return Err(ErrorCode::CursorExpired
+                .with_message("the access rules have changed; start again without the cursor"));
+        }
+        let page = self.service.node.list_changes_within(prefix, paths, cursor, limit).await?;
+        Ok(FeedPage { cursor: self.bind_feed_cursor(prefix, page.cursor), ..page })
+    }
+}
+
 /// A position in a listing that the token's rights have narrowed to several prefixes.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ListCursor {
@@ -250,7 +284,8 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
     let envelope = ListReply {
         files: Vec::new(),
         next_cursor: cursor.seal_next(call, next_cursor, prefixes.len()),
-        feed_cursor: feed_cursor.filter(|_| prefix.get_depot().is_some()),
+        feed_cursor: (feed_cursor.filter(|_| prefix.get_depot().is_some()))
+            .map(|text| call.bind_feed_cursor(&prefixes[0], text)),
         collisions,
         rename_conflicts,
     };
@@ -262,7 +297,7 @@ pub async fn list_changes(call: &mut Call) -> HandlerResult {
     let DepotPrefix { readable_prefix: prefix, readable_paths: paths, .. } =
         DepotPrefix::parse(call, &query.prefix)?;
     let limit = reserve_page(call, query.limit)?;
-    let page = call.service.node.list_changes_within(&prefix, &paths, &query.cursor, limit).await?;
+    let page = call.read_feed(&prefix, &paths, &query.cursor, limit).await?;
     call.permit.raise_reservation(estimate_file_bytes(&page.files))?;
     let envelope = FeedReply { files: Vec::new(), cursor: page.cursor, has_more: page.has_more };
     Ok(create_files_response(call, &envelope, page.files.into_iter().map(Into::into).collect()))

@@ -72,8 +72,7 @@ async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Opt
     let read_page = async {
         let DepotPrefix { readable_prefix, readable_paths, .. } =
             DepotPrefix::parse(call, &feed.prefix)?;
-        let node = &call.service.node;
-        node.list_changes_within(&readable_prefix, &readable_paths, &feed.cursor, limit).await
+        call.read_feed(&readable_prefix, &readable_paths, &feed.cursor, limit).await
     };
     match read_page.await {
         Err(error) if error.code == ErrorCode::CursorExpired || !error.code.is_transient() => {

@@ -209,7 +209,7 @@ async fn find_heads_base(
     let (limit, node) = (reserve_page(call, None)?, &call.service.node);
     let DepotPrefix { readable_prefix: prefix, readable_paths: paths, .. } = scope;
     let (change, cursor) = node.find_feed_start(prefix).await?;
-    let page = node.list_changes_within(prefix, paths, &cursor, limit).await?;
+    let page = call.read_feed(prefix, paths, &cursor, limit).await?;
     call.permit.raise_reservation(estimate_file_bytes(&page.files))?;
     let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
     files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));

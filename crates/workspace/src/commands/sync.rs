@@ -415,6 +415,7 @@ fn complete_target(
     let mut report = SyncReport {
         pin: target.pin.clone(),
         is_partial: target.is_partial,
+        denied_paths: scope.selection.intersect(scope.included).list_denied(scope.readable),
         is_tag_partial: target.is_tag_partial,
         is_tag_ambiguous: target.is_tag_ambiguous,
         is_empty: is_complete

@@ -1,7 +1,7 @@
 //! The parts of a workspace that the current token may read and write.
 
-use deltastore_model::api::Identity;
-use deltastore_model::fold_path;
+use deltastore_model::api::{EffectiveRights, Identity};
+use deltastore_model::{PathRights, fold_path};
 
 use crate::prefix::Prefix;
 use crate::report::Failure;
@@ -27,9 +27,25 @@ fn select_granted<'a>(prefix: &str, rights: impl Iterator<Item = &'a String>) ->
     rights.filter_map(convert_right).collect()
 }
 
+/// Like `select_granted`, for the `rights` that the access rules give.
+fn select_effective(prefix: &str, rights: &PathRights) -> Selection {
+    let subtree = rights.get_subtree(prefix);
+    let keys = subtree.list_keys("").map(|(key, _)| key.trim_end_matches('/'));
+    Selection::from_boundaries(keys, |key| subtree.contains_directory(&format!("{key}/")))
+}
+
 impl Rights {
-    pub fn new(prefix: &Prefix, Identity { grant, .. }: Identity) -> Self {
+    pub fn new(prefix: &Prefix, Identity { grant, rights, .. }: Identity) -> Self {
         let prefix = fold_path(prefix.as_str());
+        if let Some(EffectiveRights { read, write }) = rights {
+            let depot = prefix.split_inclusive('/').next().unwrap_or_default();
+            return Self {
+                reads_depot: read.contains_all(depot),
+                readable: select_effective(&prefix, &read),
+                writable: select_effective(&prefix, &write),
+                user: grant.user,
+            };
+        }
         let (depot, read_rights) =
             (prefix.split_inclusive('/').next(), grant.read.iter().chain(&grant.write));
         Self {
@@ -54,8 +70,7 @@ impl Rights {
         (!self.writable.contains(key)).then(|| Failure {
             path: path.into(),
             message: format!(
-                "user={:?} may not write it; save other paths only, or ask an operator for a token \
-             with that right",
+                "user={:?} may not write it; save other paths only, or ask an operator for that right",
                 self.user
             ),
         })
