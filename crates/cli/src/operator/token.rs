@@ -56,6 +56,9 @@ pub struct CreateArguments {
     /// A prefix that it may read and write; '' is everything
     #[arg(long, value_name = "PREFIX")]
     write: Vec<String>,
+    /// Give it the rights of `deltastore access`, limited to --read and --write if those are given
+    #[arg(long)]
+    use_rules: bool,
     /// A duration such as 12h or 30d, or `never`
     #[arg(long, default_value = "30d")]
     expires: String,
@@ -125,16 +128,10 @@ async fn fetch_identity(cluster: &ClusterDirectory, grant: Grant) -> anyhow::Res
 }
 
 fn create_token(arguments: CreateArguments, context: &Context) -> anyhow::Result<()> {
-    let CreateArguments { user, read, write, expires, import, admin, directory } = arguments;
-    let grant = Grant {
-        user,
-        read,
-        write,
-        use_rules: false,
-        import,
-        admin,
-        expires: parse_expiry(&expires)?,
-    };
+    let CreateArguments { user, read, write, use_rules, expires, import, admin, directory } =
+        arguments;
+    let grant =
+        Grant { user, read, write, use_rules, import, admin, expires: parse_expiry(&expires)? };
     let reply: TokenReply = match directory {
         Some(directory) => {
             let cluster = ClusterDirectory::open(&directory)?;
@@ -148,8 +145,8 @@ fn create_token(arguments: CreateArguments, context: &Context) -> anyhow::Result
     context.print(&reply, |text| {
         let expiry = reply.grant.expires.map_or("never".into(), |time| format!("{time:.0}"));
         eprintln!("token id {}, expires {expiry}", reply.id);
-        if reply.grant.read.is_empty() && reply.grant.write.is_empty() {
-            eprintln!("note: without --read or --write, the token can access no file");
+        if reply.grant.read.is_empty() && reply.grant.write.is_empty() && !use_rules {
+            eprintln!("note: without --read, --write or --use-rules, the token can access no file");
         }
         *text = format!("{}\n", reply.token);
     })

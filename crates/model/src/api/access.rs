@@ -48,6 +48,12 @@ pub fn fold_rule_path(path: &str) -> String {
     fold_path(path.strip_suffix('/').unwrap_or(path))
 }
 
+/// Returns whether the folded `path` is at or below `rule_path`, which has no final `/`.
+pub fn covers_path(rule_path: &str, path: &str) -> bool {
+    let rest = path.strip_prefix(rule_path);
+    rest.is_some_and(|rest| rule_path.is_empty() || rest.is_empty() || rest.starts_with('/'))
+}
+
 impl AccessRule {
     /// Returns whether this rule grants or denies `right`.
     pub fn decides_right(&self, right: Right) -> bool {
@@ -192,6 +198,8 @@ pub struct AccessReply {
 #[serde(deny_unknown_fields)]
 pub struct AccessCheckQuery {
     pub user: String,
+    /// A file, or with a final `/` the files directly in a directory.
+    #[serde(default)]
     pub path: String,
 }
 

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use deltastore_model::api::{PolicyDocument, SubmitRuleName, SubmitRules, fold_rule_path};
+use deltastore_model::api::{
+    PolicyDocument, SubmitRuleName, SubmitRules, covers_path, fold_rule_path,
+};
 use deltastore_model::{Error, ErrorCode, FilePath, Result, normalize_text};
 use regex::{Regex, RegexBuilder};
 
 use super::Principal;
 use super::rights::check_name;
-use super::rules::covers_path;
 
 /// Bounds the memory and the time of a compiled pattern.
 const PATTERN_BYTES_MAX: usize = 2 << 20;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use deltastore_model::api::{
     AccessCheckReply, AccessDecision, AccessEdit, AccessReply, AccessRule, BranchMapping, Effect,
-    EffectiveRights, Right, RuleDocument, Subject, fold_rule_path,
+    EffectiveRights, Right, RuleDocument, Subject, covers_path, fold_rule_path,
 };
 use deltastore_model::{ErrorCode, FilePath, PathRights, Result};
 
@@ -74,12 +74,6 @@ pub fn check_rule_path(path: &str) -> Result<()> {
         return Ok(());
     }
     FilePath::parse(path.strip_suffix('/').unwrap_or(path)).and_then(|_| check_right(path))
-}
-
-/// Returns whether the folded `path` is at or below `rule_path`, which has no final `/`.
-pub(super) fn covers_path(rule_path: &str, path: &str) -> bool {
-    let rest = path.strip_prefix(rule_path);
-    rest.is_some_and(|rest| rule_path.is_empty() || rest.is_empty() || rest.starts_with('/'))
 }
 
 impl RuleSet {
