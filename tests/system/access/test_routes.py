@@ -105,6 +105,7 @@ def list_read_cases(root: str, denied: str, secret: Json, public: Json, state: J
         "get_tag": [*cover_prefixes("tags", tag), get("tags", state["denied_tag"])],
         "list_tags": [filtered(get("tags"))],
         "list_locks": cover_prefixes("locks"),
+        "list_branches": cover_prefixes("branches"),
         "list_policies": [filtered(get("policies", prefix=root))],
         "check_access": [get(f"access/check?user=ann&{urlencode({'path': path})}")],
         "get_identity": [filtered(get("whoami"))],
@@ -151,6 +152,10 @@ def list_write_cases(root: str, denied: str, secret: Json) -> Json:
         ],
         "acquire_locks": [send("POST", "locks", paths=[f"{denied}other"], workspace="w")],
         "release_locks": [send("POST", "locks/release", locks=[{"path": path, "grant": "0" * 32}])],
+        "create_branch": [
+            send("POST", "branches", source=root, destination="game/third", takes_newest=True),
+            send("POST", "branches", source=denied, destination="game/part", takes_newest=True),
+        ],
         "map_branch": [
             send("POST", "access/branches", source=root, destination="elsewhere/a"),
             send("POST", "access/branches", source="elsewhere/b", destination=f"{denied}b"),
@@ -245,3 +250,6 @@ async def test_no_route_discloses_or_changes_a_denied_file(root: str, uses_rules
             *["get_tag", "list_tags", "list_locks", "list_policies", "inspect_file", "read_contents"],
         }
         await kim.check_version(public)
+        # A readable path gives no access to the id of another file.
+        for id_ in (secret["id"], original["id"]):
+            assert (await kim.read_file(public["path"], id_)).status == 404
