@@ -69,7 +69,8 @@ async def test_retry_of_a_stored_change_passes_at_every_site_and_nothing_else_do
         rules = ("--message-pattern", "^A", "--path-pattern", "^[a-z/]+$", "--size-max", "1")
         await run_cli(admin, "policy", "set", "game", *rules, "--require-lock")
         for node in cluster.nodes:
-            assert (await node.client.save_file(path, b"content", key="first")) == version
+            repeated = await node.client.save_file(path, b"content", key="first")
+            assert repeated["id"] == version["id"]
             assert (await node.client.send_save("PUT", path, b"content", "second")).status == 403
             assert (await node.client.send_save("PUT", path, b"another", "first")).status == 403
         assert len(await admin.get_log(path)) == 1

@@ -15,9 +15,46 @@ from operations import create_user, encode_frames, open_dev, run_cli, send_json
 # No reply to a denied user may have this part of a file name, unless the request had it.
 MARKER = "unannounced"
 # These routes are refused without the admin right, whatever they name.
-ADMIN_OPERATIONS = ["break_locks", "verify_catalogs", "create_token", "revoke_token", "list_tokens", "revoke_user_tokens", "get_revocation_time", "change_membership", "get_access", "edit_access", "preview_purge", "create_purge", "list_purges", "export_log", "export_changes", "export_content", "run_restore_step", "restore_content"]
+ADMIN_OPERATIONS = [
+    "break_locks",
+    "verify_catalogs",
+    "create_token",
+    "revoke_token",
+    "list_tokens",
+    "revoke_user_tokens",
+    "get_revocation_time",
+    "change_membership",
+    "get_access",
+    "edit_access",
+    "preview_purge",
+    "create_purge",
+    "list_purges",
+    "export_log",
+    "export_changes",
+    "export_content",
+    "run_restore_step",
+    "restore_content",
+]
 # These take no path, and return none.
-PATHLESS_OPERATIONS = ["get_status", "get_layout", "get_cluster_status", "measure_lag", "get_issue_time", "check_health", "get_metrics", "get_openapi_document", "append_upload", "get_upload", "delete_upload", "list_repository_purges"]
+PATHLESS_OPERATIONS = [
+    "get_status",
+    "get_layout",
+    "get_cluster_status",
+    "measure_lag",
+    "get_issue_time",
+    "check_health",
+    "get_metrics",
+    "get_openapi_document",
+    "append_upload",
+    "get_upload",
+    "delete_upload",
+    "list_repository_purges",
+]
+# For a user without the denial, these return the file's name, id or hash.
+DISCLOSING_OPERATIONS = """
+    list_files list_changes poll_depot get_tree get_tree_page compare_trees get_tag list_tags
+    list_locks list_policies inspect_file read_contents
+"""
 
 
 @dataclass
@@ -244,11 +281,7 @@ async def test_no_route_discloses_or_changes_a_denied_file(root: str, uses_rules
             assert not any(text in reply.body for text in secrets), (reply, reply.body)
             if any(text in allowed.body for text in secrets):
                 disclosing_operations.add(operation)
-        # Without the denial these replies have the file, so the check above can fail.
-        assert disclosing_operations >= {
-            *["list_files", "list_changes", "poll_depot", "get_tree", "get_tree_page", "compare_trees"],
-            *["get_tag", "list_tags", "list_locks", "list_policies", "inspect_file", "read_contents"],
-        }
+        assert disclosing_operations >= set(DISCLOSING_OPERATIONS.split())
         await kim.check_version(public)
         # A readable path gives no access to the id of another file.
         for id_ in (secret["id"], original["id"]):
