@@ -1,17 +1,24 @@
 //! The cluster as the source of a mount.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use deltastore_client::{
     Client, Error, ListedFile, Result, Revision, Tag, Tree, TreeSelector, VerifiedFile, Version,
     VersionReference,
 };
 use deltastore_model::{FileMode, fold_path, has_conflict};
+use parking_lot::Mutex;
 
 use crate::source::{Difference, FileValue, Level, Source, Target};
+
+/// Shorter than any restore, after which a number may name another tree.
+const POSITION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct ClusterSource {
     client: Client,
     prefix: String,
+    position_check_time: Mutex<Instant>,
 }
 
 /// Returns `None` if all `heads` of a file in `tree` are deletions.
@@ -30,7 +37,7 @@ fn convert_heads(tree: &Tree, heads: &[Version]) -> Option<FileValue> {
 impl ClusterSource {
     /// `prefix` ends with `/`.
     pub fn new(client: Client, prefix: &str) -> Self {
-        Self { client, prefix: prefix.into() }
+        Self { client, prefix: prefix.into(), position_check_time: Mutex::new(Instant::now()) }
     }
 
     async fn open_selected(&self, selector: TreeSelector) -> Result<Tree> {
@@ -46,6 +53,18 @@ impl ClusterSource {
         }
         let position = self.client.get_current_position(&self.prefix).await?;
         self.open_selected(TreeSelector::Number(position.number)).await
+    }
+
+    /// Fails if the number of `tree` no longer names the same change.
+    async fn check_position(&self, tree: &Tree) -> Result<()> {
+        let (number, start_time) = (tree.position.number, Instant::now());
+        if number > 0 && self.client.get_position(&self.prefix, number).await? != tree.position {
+            return Err(Error::Workspace(format!(
+                "the cluster was restored, and change={number} is now another; mount the tree again"
+            )));
+        }
+        *self.position_check_time.lock() = start_time;
+        Ok(())
     }
 
     /// Fails if the tree at `number` has only a part of a branch or of a save.
@@ -103,6 +122,9 @@ impl Source for ClusterSource {
 
     async fn list_directory(&self, tree: &Tree, path: &str) -> Result<Level> {
         let listing = self.client.list_directory(tree, path).await?;
+        if self.position_check_time.lock().elapsed() >= POSITION_CHECK_INTERVAL {
+            self.check_position(tree).await?;
+        }
         let convert_file = |ListedFile { path, heads }| {
             let value = convert_heads(tree, &heads)?;
             let path = if let FileValue::Content(version, _) = &value {
@@ -119,12 +141,7 @@ impl Source for ClusterSource {
     }
 
     async fn compare_trees(&self, old: &Tree, new: &Tree) -> Result<Vec<Difference>> {
-        let number = old.position.number;
-        if number > 0 && self.client.get_position(&self.prefix, number).await? != old.position {
-            return Err(Error::Workspace(format!(
-                "the cluster was restored, and the mounted change={number} is now another; mount the directory again"
-            )));
-        }
+        self.check_position(old).await?;
         let new_files = self.client.list_changed_files(old, new, &self.prefix).await?;
         let paths = Vec::from_iter(new_files.iter().map(|file| file.path.clone()));
         let old_files = self.client.get_tree_files(old, &paths).await?;

@@ -89,6 +89,9 @@ async def test_each_tree_equals_its_clone_and_only_changed_files_get_new_times(c
         assert "ERROR" not in mount.read_log()
     async with open_mount(admin, "equal/main/a", root, "--tag", "equal/1.0"):
         assert describe_tree(root) == describe_tree(tmp_path / "1/a")
+    await run_cli(admin, "branch", "create", "equal/main", "equal/release", "--change", "1")
+    async with open_mount(admin, "equal/release", root):
+        assert describe_tree(root) == trees[0]
 
 
 @pytest.mark.parametrize("options", [(), ("--passthrough",)])

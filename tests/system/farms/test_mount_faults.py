@@ -14,6 +14,7 @@ from operations import MIB, create_user, open_dev, run_cli, save_change
 
 CACHE = ".deltastore-cache"
 PREFETCH_LIFETIME_S = 5
+POSITION_CHECK_INTERVAL_S = 1
 
 
 async def save_files(client, prefix, directory_count=1):
@@ -78,6 +79,30 @@ async def test_a_dead_site_gives_io_errors_until_it_returns(tmp_path):
             cluster.restart_nodes(cluster.sites[0])
             await cluster.wait_until_ready()
             check_files(root, files)
+
+
+async def test_a_number_that_names_another_change_is_not_mixed_into_the_tree(tmp_path):
+    async with open_dev() as cluster:
+        admin, root = cluster.nodes[0].client, tmp_path / "mount"
+
+        async def restart_cluster(change_disks):
+            await cluster.wait_until_converged()
+            cluster.kill_nodes(cluster.nodes)
+            change_disks(cluster.nodes)
+            cluster.restart_nodes(cluster.nodes)
+            await cluster.wait_until_ready()
+
+        await admin.save_file("past/first", b"first")
+        await restart_cluster(cluster.back_up_nodes)
+        await admin.save_file("past/directory/file", b"lost")
+        async with open_mount(admin, "past", root) as mount:
+            await restart_cluster(cluster.restore_nodes)
+            await admin.save_file("past/directory/file", b"other")
+            await run_cli(admin, "clone", "past", tmp_path / "clone", "--change", "2")
+            await asyncio.sleep(POSITION_CHECK_INTERVAL_S)
+            check_errno((root / "directory/file").read_bytes)
+            assert "was restored" in mount.read_log()
+            assert "was restored" in (await mount.update_tree(expected_status=1))["message"]
 
 
 async def test_a_killed_mount_gives_errors_and_the_next_one_replaces_it(cluster, tmp_path):
