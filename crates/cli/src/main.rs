@@ -111,7 +111,12 @@ fn main() -> ExitCode {
     // Unlike a lazy start of the pool, this returns only after all of its threads have started.
     #[cfg(windows)]
     let _ = rayon::ThreadPoolBuilder::new().build_global();
-    deltastore_client::set_activity_observer(activity::report_activity);
+    match arguments.command {
+        // A service has a log, and no progress.
+        #[cfg(target_os = "linux")]
+        Command::Mount(_) => {}
+        _ => deltastore_client::set_activity_observer(activity::report_activity),
+    }
     let context = Context::new(arguments.json);
     let status = run_command(arguments.command, &context)
         .unwrap_or_else(|error| exit_status::report_error(&error, context.json));

@@ -26,7 +26,7 @@ use crate::control::{self, UpdateReport};
 use crate::listing::{Inode, Kind, Listing};
 use crate::namespace::{Invalidation, Namespace, Update};
 use crate::passthrough::{COUNTED_HANDLE, OpenFiles, reply_cached};
-use crate::prefetch::prefetch_after_read;
+use crate::prefetch::{prefetch_after_read, prefetch_after_readdir};
 use crate::source::{Source, Target};
 
 const TTL: Duration = Duration::from_secs(u32::MAX as u64);
@@ -361,6 +361,9 @@ impl<S: Source> fuser::Filesystem for Filesystem<S> {
         self.run_request(|volume| async move {
             match volume.load_directory(number).await {
                 Ok((directory, listing)) => {
+                    if offset == 0 {
+                        prefetch_after_readdir(&volume.namespace, &directory, &listing);
+                    }
                     volume.add_entries(&directory, &listing, offset, &mut reply);
                     reply.ok();
                 }

@@ -144,7 +144,8 @@ impl Mount {
             match Session::new(filesystem, &directory, &config) {
                 Ok(session) => Ok((session, directory)),
                 Err(error) => Err(Error::Workspace(format!(
-                    "cannot mount on directory={directory:?}: {error}"
+                    "cannot mount on directory={directory:?}: {}",
+                    error.to_string().trim_end()
                 ))),
             }
         })

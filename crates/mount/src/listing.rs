@@ -82,6 +82,7 @@ pub struct Listing {
     pub read_count: AtomicUsize,
     /// The subdirectories of which most files have been read.
     pub scanned_count: AtomicUsize,
+    pub is_enumerated: AtomicBool,
 }
 
 /// Returns the name and the kind of each entry of the directory `path` that a clone would create.

@@ -1,4 +1,4 @@
-//! Which small files to fetch before they are read. The amount grows with what a program has read
+//! Which small files and listings to fetch early. The amount grows with what a program has read
 //! nearby, so that scattered reads waste little and a scan does not wait for the network.
 
 use std::sync::Arc;
@@ -16,6 +16,10 @@ const STEP_BYTES: u64 = 512 << 10;
 const STEP_COUNT_MAX: usize = 16;
 /// The steps of all the directories that are fetched ahead of a scan.
 const SCAN_STEP_COUNT_MAX: usize = 32;
+/// The listings that are fetched ahead of a program such as `find`, at each of two levels.
+const WALK_DIRECTORY_COUNT: usize = 16;
+/// Bounds the search for subdirectories among many files.
+const SEARCHED_ENTRY_COUNT_MAX: usize = 4096;
 
 /// Returns the files of `listing` after the inode `number` that should be fetched now.
 fn select_files(listing: &Listing, number: u64, step_count: usize) -> Vec<(u64, &File)> {
@@ -41,6 +45,41 @@ fn select_files(listing: &Listing, number: u64, step_count: usize) -> Vec<(u64, 
     selected
 }
 
+fn filter_directories(entries: &[Arc<Inode>]) -> impl Iterator<Item = &Arc<Inode>> {
+    let entries = entries.iter().take(SEARCHED_ENTRY_COUNT_MAX);
+    entries.filter(|entry| matches!(entry.kind, Kind::Directory { .. }))
+}
+
+/// After a failure, the directory's first use lists it again and logs the cause.
+async fn prefetch_listing<S: Source>(
+    namespace: Arc<Namespace<S>>,
+    directory: Arc<Inode>,
+) -> Option<Arc<Listing>> {
+    let Kind::Directory { path, .. } = &directory.kind else { return None };
+    namespace.load_listing(directory.number, path).await.ok()
+}
+
+/// Must be called when a program starts to enumerate `directory`. One that has enumerated its parent
+/// too is taken to walk the tree.
+pub fn prefetch_after_readdir<S: Source>(
+    namespace: &Arc<Namespace<S>>,
+    directory: &Inode,
+    listing: &Listing,
+) {
+    let parent = namespace
+        .find_listing(directory.parent_number)
+        .filter(|parent| parent.is_enumerated.load(Relaxed));
+    listing.is_enumerated.store(true, Relaxed);
+    let Some(parent) = parent else { return };
+    let siblings =
+        filter_directories(parent.split_after(directory.number).1).take(WALK_DIRECTORY_COUNT);
+    for next in filter_directories(&listing.entries).take(WALK_DIRECTORY_COUNT).chain(siblings) {
+        if namespace.find_listing(next.number).is_none() {
+            tokio::spawn(prefetch_listing(namespace.clone(), next.clone()));
+        }
+    }
+}
+
 /// Returns the directories that a scan reaches after the directory `number`: its subdirectories, and then
 /// the later ones of its parent. There are more with each sibling that has been scanned.
 fn select_directories<S: Source>(
@@ -54,8 +93,7 @@ fn select_directories<S: Source>(
     let scanned_count =
         parent.as_ref().map_or(0, |parent| parent.scanned_count.fetch_add(1, Relaxed));
     let siblings = parent.as_ref().map_or(&[][..], |parent| parent.split_after(number).1);
-    let is_directory = |entry: &&Arc<Inode>| matches!(entry.kind, Kind::Directory { .. });
-    let directories = listing.entries.iter().chain(siblings).filter(is_directory);
+    let directories = filter_directories(&listing.entries).chain(filter_directories(siblings));
     directories.take(count_max.min(2 * scanned_count + 1)).cloned().collect()
 }
 
@@ -86,10 +124,7 @@ pub fn prefetch_after_read<S: Source>(
     ) {
         let (namespace, contents) = (namespace.clone(), contents.clone());
         tokio::spawn(async move {
-            // After a failure, the directory's first use lists it again and logs the cause.
-            if let Kind::Directory { path, .. } = &directory.kind
-                && let Ok(listing) = namespace.load_listing(directory.number, path).await
-            {
+            if let Some(listing) = prefetch_listing(namespace, directory).await {
                 contents.prefetch_files(select_files(&listing, 0, step_count));
             }
         });

@@ -9,7 +9,7 @@ use deltastore_model::{Content, ContentHash, FileMode, FilePath, StorageKey};
 
 use super::*;
 use crate::listing::{Inode, Kind, Listing};
-use crate::prefetch::prefetch_after_read;
+use crate::prefetch::{prefetch_after_read, prefetch_after_readdir};
 use crate::source::{Difference, FileValue, Level};
 
 const PREFIX: &str = "game/";
@@ -241,6 +241,25 @@ async fn scattered_reads_prefetch_little_and_outlive_a_failed_prefetch() {
     fixture.source.is_down.store(false, SeqCst);
     assert_eq!(fixture.read_text("000/0301").await.unwrap(), "301");
     assert_eq!(fixture.read_text("000/0300").await.unwrap(), "300");
+}
+
+#[tokio::test]
+async fn only_a_walk_prefetches_listings() {
+    let fixture = Fixture::new([create_grid(30, 1)]);
+    let root = fixture.namespace.find_inode(ROOT_NUMBER).unwrap();
+    let root_listing = fixture.load_listing(&root).await.unwrap();
+    for (directory, expected_count) in [(&root, 0), (&root_listing.entries[0], 17)] {
+        let listing = fixture.load_listing(directory).await.unwrap();
+        prefetch_after_readdir(&fixture.namespace, directory, &listing);
+        for _ in 0..10 {
+            tokio::task::yield_now().await;
+        }
+        let listings = root_listing
+            .entries
+            .iter()
+            .filter_map(|entry| fixture.namespace.find_listing(entry.number));
+        assert_eq!(listings.count(), expected_count);
+    }
 }
 
 /// Returns the files under `directory`, without those that vanish or change their type meanwhile.

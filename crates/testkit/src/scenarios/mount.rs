@@ -23,6 +23,8 @@ use crate::workload::ContentKind;
 
 const PREFIX: &str = "depot0/mount";
 const LARGE_NAME: &str = "large.bin";
+const WALKED_DIRECTORY: &str = "t00/a0";
+const WALKED_FILE_COUNT_MAX: usize = 20 << 12;
 const BATCH_CONCURRENCY: usize = 12;
 const SMALL_BATCH_COUNT: usize = 200;
 /// The scattered reads take one of this many small files.
@@ -137,6 +139,15 @@ fn time_small_reads(root: &Path, files: &[(String, Vec<u8>)]) -> Result<f64> {
     Ok(seconds)
 }
 
+/// Returns the number of files below `directory`.
+fn count_files(directory: &Path) -> Result<usize> {
+    let mut file_count = 0;
+    for entry in fs::read_dir(directory)?.collect::<std::io::Result<Vec<_>>>()? {
+        file_count += if entry.file_type()?.is_dir() { count_files(&entry.path())? } else { 1 };
+    }
+    Ok(file_count)
+}
+
 fn time_large_read(root: &Path) -> Result<f64> {
     let (mut buffer, start) = (vec![0; 1 << 20], Instant::now());
     let mut file = File::open(root.join(LARGE_NAME))?;
@@ -210,6 +221,13 @@ pub async fn run_mount(bench: &mut Bench, arguments: Arguments) -> Result<()> {
             "<= 1.1 with --passthrough",
         );
         mount.workspace.check_file(LARGE_NAME, large_hash)?;
+        let start = Instant::now();
+        let file_count = block_in_place(|| count_files(&root.join(WALKED_DIRECTORY)))?;
+        ensure!(
+            file_count == arguments.files.min(WALKED_FILE_COUNT_MAX),
+            "a walk found file_count={file_count}"
+        );
+        add_goal("walk, cold, files/s", file_count as f64 / start.elapsed().as_secs_f64(), "");
         drop(mount);
         let mount = Mount::start(target, arguments.passthrough).await?;
         let scattered_s = time_small_reads(&mount.workspace.get_path(""), &scattered_files)?;
