@@ -57,6 +57,10 @@ kB on the wire. For uncompressed files, the gain is a signature that is made fro
 | 0.3.1 | 22,614 | 13,121 | 6,951 | 1,479 | 1,960 | 929 | 396 | 173 |
 | with the cache | 656 | 1,297 | 2,064 | 486 | 652 | 520 | 229 | 26 |
 
+## Reflinks
+
+On XFS and btrfs images, three clones of a file of 24 MiB and the cache together took less than 1.5 times its size, and an edit in place reached no other copy (`tests/system/farms/test_reflinks.py`).
+
 ## What failed
 
 The first repetition after a full disk ran only if emptying the cache freed something. But a concurrent addition had already shrunk it, after the download's failure, so the clone failed on a disk with room.
