@@ -73,6 +73,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [What a sync may assume](decisions/sync-checks.md)
 - [The requests and the waits of one sync](decisions/sync-requests.md)
 - [Starting the systemd unit](decisions/systemd-unit.md)
+- [Time slices](decisions/time-slices.md)
 - [Starting a chain of token deltas on a raw first version](decisions/token-chains.md)
 - [Making token deltas at the client or at the node](decisions/token-clients.md)
 - [The token form, its matcher and its speed](decisions/token-form.md)
