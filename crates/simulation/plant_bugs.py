@@ -127,8 +127,8 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
         [
             (
                 "cluster/src/save/rounds.rs",
-                "self.deliver_to_first_site(delivery).await?",
-                "self.deliver_to_first_site(delivery).await.unwrap_or_default()",
+                "self.deliver_to_sites(delivery, required_sites).await?",
+                "self.deliver_to_sites(delivery, required_sites).await.unwrap_or_default()",
             )
         ],
     ),
