@@ -338,7 +338,11 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         ["delta_is_not_stored_under_another_hash_than_the_confirmed_one"],
         [
             (CONFIRMATION, "Content { hash, size: staged", "Content { hash: base, size: staged"),
-            (CONFIRMATION, "(confirmation.content,", "(Content { hash, ..confirmation.content },"),
+            (
+                CONFIRMATION,
+                "confirmation.subject.content,",
+                "Content { hash, ..confirmation.subject.content },",
+            ),
         ],
     ),
     "confirmation-before-the-rebuild": (
@@ -346,8 +350,8 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         [
             (
                 "store/src/content/insert.rs",
-                "(&transfer, target.content.hash)?;",
-                "(&transfer, target.content.hash)?; announce(Announcement::Result(&inserted));",
+                "target.content.hash)?);",
+                "target.content.hash)?); announce(Announcement::Result(&inserted));",
             ),
             (
                 "cluster/src/save/participant.rs",
@@ -362,11 +366,11 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     ),
     "confirmed-base-unchecked": (
         ["delta_is_not_stored_on_a_base_with_unnoticed_damage"],
-        [(CONFIRMATION, "self.check_links(&chain)?;", "")],
+        [(CONFIRMATION, "self.check_links(&chain)?;", "")] * 2,
     ),
     "confirmed-depth-unchecked": (
         ["delta_does_not_deepen_a_chain_that_is_full_only_at_its_receiver"],
-        [(CONFIRMATION, "if !is_within_limits {", "if false {")],
+        [(CONFIRMATION, "if !staged.fits_on_base() ||", "if")],
     ),
     "one-site-commits-a-forwarded-delta": (
         ["forwarded_delta_is_stored_at_its_own_site_if_another_loses_it_before_the_commit"],

@@ -50,7 +50,7 @@ use parking_lot::Mutex;
 use self::cache::Caches;
 pub use self::cache::{CacheItem, CacheKey, ContentCache};
 use self::compaction::Compaction;
-pub use self::confirmation::Confirmation;
+pub use self::confirmation::{CheckedBase, Confirmation};
 use self::damage::DamageSet;
 use self::damage_marks::StoredMarks;
 pub use self::deferred::{DeferredContent, DeferredCursor, RebuildPass, RebuildState};

@@ -21,9 +21,9 @@ pub use catalog::{
     NumberingPlan, NumberingQuery, Summary,
 };
 pub use content::{
-    Announcement, Confirmation, ContentInfo, ContentInput, ContentOptions, ContentStatistics,
-    ContentStore, DamagedBase, DeferredContent, DeferredCursor, DeltaKinds, DropTicket, Encoded,
-    IncomingEncoding, IncomingRebuild, InsertRequest, Inserted, Links, Origin, RebuildPass,
-    RebuildState, ScrubCursor, SlotSummary,
+    Announcement, CheckedBase, Confirmation, ContentInfo, ContentInput, ContentOptions,
+    ContentStatistics, ContentStore, DamagedBase, DeferredContent, DeferredCursor, DeltaKinds,
+    DropTicket, Encoded, IncomingEncoding, IncomingRebuild, InsertRequest, Inserted, Links, Origin,
+    RebuildPass, RebuildState, ScrubCursor, SlotSummary,
 };
 pub use error::{Result, StoreError};

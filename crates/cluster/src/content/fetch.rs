@@ -142,7 +142,7 @@ impl Fetcher {
             let outcome = match pushed {
                 Some(Pushed::Received(blob)) => {
                     let encoded = Encoded { base: transfer.base, blob };
-                    self.holder.insert_delivered(name, encoded, transfer.confirmation).await
+                    self.holder.insert_delivered(name, encoded, transfer.confirmation, None).await
                 }
                 _ => self.insert_transfer(name, transfer).await,
             };
@@ -165,7 +165,7 @@ impl Fetcher {
         let blob = self.payloads.pull_payload(transfer.payload).await?;
         let encoded = Encoded { base: transfer.base, blob };
         if !transfer.is_unverified {
-            return self.holder.insert_delivered(name, encoded, transfer.confirmation).await;
+            return self.holder.insert_delivered(name, encoded, transfer.confirmation, None).await;
         }
         self.holder.insert_signature_delta(name, encoded).await.map_err(convert_unusable_delta)
     }

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use deltastore_model::{Content, ContentHash, Entry, Site, StorageKey, Version};
 use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::{
-    Blob, Confirmation, ContentInput, ContentStore, Encoded, InsertRequest, Inserted,
+    Blob, CheckedBase, Confirmation, ContentInput, ContentStore, Encoded, InsertRequest, Inserted,
 };
 use derive_new::new;
 use futures::future::join_all;
@@ -277,7 +277,7 @@ impl Holder {
         base: Option<ContentHash>,
         blob: Blob,
     ) -> Outcome<()> {
-        self.insert_delivered(name, Encoded { base, blob }, None).await
+        self.insert_delivered(name, Encoded { base, blob }, None, None).await
     }
 
     /// Like `insert_encoding`, for the encoding of a save, whose `confirmation` may defer the rebuild.
@@ -286,9 +286,12 @@ impl Holder {
         name: ContentName,
         encoded: Encoded,
         confirmation: Option<Confirmation>,
+        checked_base: Option<CheckedBase>,
     ) -> Outcome<()> {
         let insert = move |store: &ContentStore, request| match confirmation {
-            Some(confirmation) => store.insert_confirmed(request, confirmation),
+            Some(confirmation) => {
+                store.insert_confirmed(request, confirmation, checked_base.as_ref())
+            }
             None => store.insert_replicated(request),
         };
         self.run_insert(name, encoded, insert).await

@@ -242,6 +242,12 @@ impl PushSender {
     async fn push_payload(self: Arc<Self>, peer: Arc<Peer>, plan: PushPlan, handle: u64) {
         let Ok(prefixes) = self.payloads.subscribe_to_payload(handle) else { return };
         let (mut offset, mut needs_cancellation) = (Ok(0), true);
+        let create_probe = || PushChunk { plan, handle, offset: 0, bytes: Bytes::new(), end: None };
+        if plan.expects_confirmation {
+            // The receiver then checks the base, even if the first chunk waits for the confirmation.
+            let call = self.rpc.call_peer(&self.rpc.get_view(), &peer, create_probe());
+            self.executor.spawn_task(async move { drop(call.await) });
+        }
         while prefixes.get_open_value().is_some() {
             let outcome = match offset {
                 Ok(offset) => self.push_chunks(&peer, plan, handle, prefixes.clone(), offset).await,
@@ -256,8 +262,7 @@ impl PushSender {
                 Err(failure) => tracing::debug!(peer = %peer.name, %failure, "a push was cut"),
             }
             sleep(RESUME_DELAY).await;
-            let probe = PushChunk { plan, handle, offset: 0, bytes: Bytes::new(), end: None };
-            offset = self.rpc.call_peer(&self.rpc.get_view(), &peer, probe).await;
+            offset = self.rpc.call_peer(&self.rpc.get_view(), &peer, create_probe()).await;
         }
         // The last close of a large file that was removed blocks.
         self.executor.run_blocking(move || drop(prefixes)).await;

@@ -13,7 +13,7 @@ use deltastore_delta::Encoding;
 use deltastore_model::{Content, ContentHash};
 use deltastore_runtime::watch;
 use deltastore_store::{
-    Blob, Confirmation, ContentStore, Encoded, IncomingEncoding, IncomingRebuild,
+    Blob, CheckedBase, Confirmation, ContentStore, Encoded, IncomingEncoding, IncomingRebuild,
 };
 use derive_new::new;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,7 @@ pub(crate) struct ReceivedPush {
     pub raw_hash: Option<ContentHash>,
     /// The push of `blob` to the other sites, which lacks its end.
     pub forwarded: Option<OutgoingPush>,
+    checked_base: Option<CheckedBase>,
 }
 
 enum PushState {
@@ -266,13 +267,25 @@ impl PushReceiver {
             }
             (rebuild, prefixes)
         };
-        let (outcome, (rebuild, prefixes)) =
-            tokio::join!(biased; self.store_chunks(plan, chunks, prefix_sender), rebuild_prefixes);
+        let check_base = async {
+            let id @ (_, hash) = (key, base.filter(|_| plan.expects_confirmation)?);
+            // The insert repeats a check that fails, and records the damage.
+            let check = move |receiver: &Self| {
+                receiver.store.access_content(id, |store| Ok(store.check_base(key, hash).ok()))
+            };
+            self.executor.run_queued_job(self, plan.size, check).await.ok()?
+        };
+        let store_chunks = self.store_chunks(plan, chunks, prefix_sender);
+        let (outcome, (rebuild, prefixes), checked_base) =
+            tokio::join!(biased; store_chunks, rebuild_prefixes, check_base);
         // This also runs after a failure, because the removal of a large file blocks.
         let finish = move || {
             drop(prefixes);
             let (received, end) = outcome?;
-            Ok((ReceivedPush { blob: rebuild.finish(received.blob), ..received }, end))
+            Ok((
+                ReceivedPush { blob: rebuild.finish(received.blob), checked_base, ..received },
+                end,
+            ))
         };
         self.executor.run_blocking(finish).await
     }
@@ -319,7 +332,10 @@ impl PushReceiver {
                     receiver.store.access_insert_target(key, base, |store| encoding.finish(store))
                 };
                 let (blob, raw_hash) = self.executor.run_job(self, false, finish).await?;
-                return Ok((ReceivedPush { plan, blob, raw_hash, forwarded }, end));
+                return Ok((
+                    ReceivedPush { plan, blob, raw_hash, forwarded, checked_base: None },
+                    end,
+                ));
             }
             prefixes.send_replace(Some(prefix));
             if chunks.recv_many(&mut batch, QUEUE_LENGTH).await == 0 {
@@ -333,13 +349,15 @@ impl PushReceiver {
     async fn insert_pushed(
         self: &Arc<Self>,
         name: ContentName,
-        received: ReceivedPush,
+        mut received: ReceivedPush,
         confirmation: Option<Confirmation>,
     ) -> PushState {
         let insert = async {
             let incarnation = self.holder.begin_acknowledgement()?.incarnation;
             let encoded = Encoded { base: name.parent, blob: received.blob.clone() };
-            self.holder.insert_delivered(name, encoded, confirmation).await?;
+            self.holder
+                .insert_delivered(name, encoded, confirmation, received.checked_base.take())
+                .await?;
             self.holder.schedule_handoff(name.key);
             Outcome::Ok(PushState::Inserted { id: name.get_id(), incarnation })
         };

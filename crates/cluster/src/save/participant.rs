@@ -160,7 +160,8 @@ impl StoreContent {
 
     /// Returns `None` if the push was planned for another save, or has encoded other bytes.
     fn convert_push(&self, received: ReceivedPush) -> Option<LocalUpload> {
-        let ReceivedPush { plan: PushPlan { key, base, .. }, blob, raw_hash, forwarded } = received;
+        let ReceivedPush { plan: PushPlan { key, base, .. }, blob, raw_hash, forwarded, .. } =
+            received;
         let hash = raw_hash.or(self.expected_hash);
         let is_usable = (key, base) == (self.key, self.parent.map(|parent| parent.hash))
             && self.encoding_base == raw_hash.is_none().then_some(base)

@@ -12,6 +12,7 @@ use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::{Fragment, push_fragment};
 use crate::instruction::ExtentKind;
 use crate::window::WINDOW_BYTES;
+use deltastore_scheduler::map_in_parallel;
 use std::sync::{Arc, OnceLock};
 
 /// Where a piece of an upper layout comes from.
@@ -191,13 +192,16 @@ impl Chain {
     /// Returns the bytes of the pieces that a read of everything may have to tokenize. Each stream
     /// counts once, unless the layouts of two links cut it differently or a plain link changes it.
     pub fn count_tokenized_bytes(&self) -> Result<u64> {
-        let mut byte_count = 0;
-        self.visit_origins(|_, entry, origin| {
-            if !matches!(origin, Origin::Tokens { .. }) {
-                byte_count += entry.get_length(Space::Bytes) as u64;
-            }
-        })?;
-        Ok(byte_count)
+        let count_at_boundary = |index| -> Result<u64> {
+            let mut byte_count = 0;
+            self.visit_boundary_origins(index, &mut |_, entry, origin| {
+                if !matches!(origin, Origin::Tokens { .. }) {
+                    byte_count += entry.get_length(Space::Bytes) as u64;
+                }
+            })?;
+            Ok(byte_count)
+        };
+        Ok(map_in_parallel(0..self.boundaries.len(), count_at_boundary)?.into_iter().sum())
     }
 
     /// Visits each piece of each upper layout that differs from the lower one.
@@ -205,11 +209,19 @@ impl Chain {
         &self,
         mut visit: impl FnMut(&Layout, &Entry, Origin),
     ) -> Result<()> {
-        for (index, boundary) in self.boundaries.iter().enumerate() {
-            if let Some(layout) = boundary.upper.as_ref().filter(|_| !boundary.is_transparent) {
-                for (piece_index, entry) in layout.load_table()?.entries.iter().enumerate() {
-                    visit(layout, entry, self.find_origin(index, piece_index)?);
-                }
+        (0..self.boundaries.len())
+            .try_for_each(|index| self.visit_boundary_origins(index, &mut visit))
+    }
+
+    fn visit_boundary_origins(
+        &self,
+        index: usize,
+        visit: &mut impl FnMut(&Layout, &Entry, Origin),
+    ) -> Result<()> {
+        let boundary = &self.boundaries[index];
+        if let Some(layout) = boundary.upper.as_ref().filter(|_| !boundary.is_transparent) {
+            for (piece_index, entry) in layout.load_table()?.entries.iter().enumerate() {
+                visit(layout, entry, self.find_origin(index, piece_index)?);
             }
         }
         Ok(())

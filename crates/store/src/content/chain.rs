@@ -192,6 +192,23 @@ impl ContentStore {
         }
     }
 
+    /// Like `load_base_chain`, but reads only the index, so the result has no encodings. It starts the
+    /// reads of the inline links.
+    pub(super) fn find_base_links(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+    ) -> Result<StoredChain> {
+        let mut chain = StoredChain { epoch: self.storage.get_epoch(), ..Default::default() };
+        self.find_entries(key, hash, &mut chain.entries)?;
+        let has_snapshot = chain.entries.last().is_some_and(|last| last.header.base.is_none());
+        if !has_snapshot || self.has_damaged_link(&chain) {
+            return Err(StoreError::NotFound);
+        }
+        self.storage.start_link_reads(&chain.entries);
+        Ok(StoredChain { checked_start: chain.entries.len(), ..chain })
+    }
+
     /// Brings the attachments of at least `bytes_min` into the page cache, on this thread. A pass over
     /// the chain would otherwise keep all threads of the pool waiting for the disk. Errors are left
     /// to that pass.

@@ -140,11 +140,12 @@ pub fn is_damage(error: &StoreError) -> bool {
     }
 }
 
-pub fn compute_checksum(blob: &Blob) -> io::Result<[u8; 8]> {
-    const READ_BYTES: u64 = 4 << 20;
+/// A rotating disk needs long reads. Short ones stay in the processor's cache until they are hashed.
+pub fn compute_checksum(blob: &Blob, is_rotating: bool) -> io::Result<[u8; 8]> {
+    let read_bytes: u64 = if is_rotating { 4 << 20 } else { 256 << 10 };
     let (mut hasher, mut buffer) = (Xxh3::new(), Vec::new());
-    for offset in (0..blob.get_length()).step_by(READ_BYTES as usize) {
-        buffer.resize(READ_BYTES.min(blob.get_length() - offset) as usize, 0);
+    for offset in (0..blob.get_length()).step_by(read_bytes as usize) {
+        buffer.resize(read_bytes.min(blob.get_length() - offset) as usize, 0);
         blob.read_exact_at(&mut buffer, offset)?;
         hasher.update(&buffer);
     }
@@ -173,7 +174,7 @@ impl ContentStore {
         if is_loaded {
             blob = blob.read_bytes(0, usize::MAX)?.into();
         }
-        if compute_checksum(&blob)? != attachment.checksum {
+        if compute_checksum(&blob, self.storage.is_log_separate)? != attachment.checksum {
             return Err(create_checksum_error(attachment));
         }
         Ok(blob)

@@ -94,9 +94,9 @@ impl ContentStore {
 
     pub fn get_rebuild_state(&self, key: StorageKey, hash: ContentHash) -> Result<RebuildState> {
         let id = ContentId::new(key, hash);
-        let is_confirmed =
-            self.storage.get_entry(id)?.is_some_and(|entry| entry.header.flags.is_confirmed);
-        if !is_confirmed || self.get_info(key, hash)?.is_none() {
+        let is_deferred =
+            self.storage.get_entry(id)?.is_some_and(|entry| entry.header.flags.is_deferred);
+        if !is_deferred || self.get_info(key, hash)?.is_none() {
             return Ok(RebuildState::Unknown);
         }
         Ok(match self.storage.get_value::<()>(&id.encode_deferred_key())? {
@@ -123,7 +123,7 @@ impl ContentStore {
         let mut entries = Vec::new();
         for &id in &ids {
             match self.storage.get_entry(id)? {
-                Some(entry) if entry.header.flags.is_confirmed && !self.damage.is_dismissed(id) => {
+                Some(entry) if entry.header.flags.is_deferred && !self.damage.is_dismissed(id) => {
                     entries
                         .extend(self.get_info(id.key, entry.get_content().hash)?.and(Some(entry)))
                 }

@@ -221,11 +221,11 @@ impl ContentStore {
     /// Prepares a content as the base of `insert_confirmed`, which only reads its links. On a full
     /// chain, that insert has to choose another base and rebuild.
     pub fn prepare_links(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
-        match self.load_base_chain(key, hash)? {
-            Some(chain) if chain.get_rank(0) == CHAIN_DEPTH_MAX => self.prepare_base(key, hash)?,
-            Some(chain) => self.load_cold_attachments(&chain, 0),
-            None => {}
+        let chain = self.find_base_links(key, hash)?;
+        if chain.get_rank(0) == CHAIN_DEPTH_MAX {
+            return self.prepare_base(key, hash);
         }
+        self.load_cold_attachments(&chain, 0);
         Ok(())
     }
 

@@ -111,10 +111,10 @@ impl ContentStore {
             transfer: transfer.get_encoded(),
             confirmation: None,
         };
-        // Such a transfer is the stored form, so the insert succeeds only by rebuilding it.
-        if transfer.is_from_client && previous.is_none() && transfer.fits_on_base() {
+        if let Some(base) = transfer.base.filter(|_| transfer.is_confirmable(previous)) {
             announce(Announcement::Unconfirmed(&inserted));
-            inserted.confirmation = Confirmation::describe_delta(&transfer, target.content.hash)?;
+            inserted.confirmation =
+                Some(Confirmation::prepare(&transfer, base, target.content.hash)?);
         } else {
             announce(Announcement::Result(&inserted));
         }

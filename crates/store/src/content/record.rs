@@ -133,8 +133,10 @@ pub struct Flags {
     /// Whether every dependant has a greater rank. Format version 1 stored the depth at the time of
     /// the insert, which is not greater if the chain had been shortened before.
     pub has_strict_rank: bool,
-    /// Whether it was stored on another node's `Confirmation`, without a rebuild.
+    /// Whether this node or another has issued a `Confirmation` of this encoding.
     pub is_confirmed: bool,
+    /// Whether it was another's, and this node has stored it without a rebuild.
+    pub is_deferred: bool,
 }
 
 impl From<u8> for Flags {
@@ -143,6 +145,7 @@ impl From<u8> for Flags {
             is_recompressed: bits & 1 != 0,
             has_strict_rank: bits & 2 != 0,
             is_confirmed: bits & 4 != 0,
+            is_deferred: bits & 8 != 0,
         }
     }
 }
@@ -152,6 +155,7 @@ impl From<Flags> for u8 {
         Self::from(flags.is_recompressed)
             | Self::from(flags.has_strict_rank) << 1
             | Self::from(flags.is_confirmed) << 2
+            | Self::from(flags.is_deferred) << 3
     }
 }
 
@@ -346,7 +350,12 @@ mod tests {
         ordinal: 4,
         base: Some([5; PREFIX_BYTES]),
         rank: 6,
-        flags: Flags { is_recompressed: false, has_strict_rank: true, is_confirmed: false },
+        flags: Flags {
+            is_recompressed: false,
+            has_strict_rank: true,
+            is_confirmed: false,
+            is_deferred: false,
+        },
         stored_bytes: 2,
         attachment: None,
     };

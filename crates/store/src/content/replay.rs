@@ -111,7 +111,7 @@ impl<'a> Update<'a> {
             self.replaced_attachment = entry.header.attachment;
         }
         // A record that compaction has moved is not rebuilt again.
-        let is_deferred = header.flags.is_confirmed && previous.is_none();
+        let is_deferred = header.flags.is_deferred && previous.is_none();
         if is_deferred && index.get(&id.encode_deferred_key())?.is_none() {
             let count: u64 = read_value(index, DEFERRED_COUNT_KEY)?.unwrap_or(0);
             self.batch.put(&id.encode_deferred_key(), &[]);

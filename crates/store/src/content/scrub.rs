@@ -3,8 +3,8 @@
 //! 1. It checks every stored byte against its checksum, in the order in which they were written,
 //!    and replaces the damaged tombstones.
 //! 2. It checks that every content's record and base exist, and rebuilds the contents that were
-//!    written since the previous cycle, and a share of the older ones. New contents that were stored
-//!    on a confirmation are left to `deferred`.
+//!    written since the previous cycle, and a share of the older ones. Of a new confirmed delta it
+//!    verifies only the encoding's own checksums, since a second site rebuilds that; see `deferred`.
 //! 3. It checks the index.
 //!
 //! A content that once rebuilt from the disk still does if it passes the first two checks.
@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::ContentStore;
+use super::chain::StoredChain;
 use super::damage::is_damage;
 use super::record::{ContentId, Entry, LogRecord, SCRUB_KEY, encode_value};
 use super::tombstone_repair::TombstoneScan;
@@ -246,11 +247,21 @@ impl ContentStore {
         }
         let schedule: RebuildSchedule = self.storage.get_value(SCRUB_KEY)?.unwrap_or_default();
         let check_entry = |entry: &Entry| {
-            if !reads_contents || !(schedule.is_due(entry) || self.lacks_link(entry)?) {
+            let (key, hash) = (entry.id.key, entry.get_content().hash);
+            if !reads_contents {
                 return Ok(0);
             }
-            ignore_damage(self.verify_stored(entry.id.key, entry.get_content().hash))?;
-            Ok(entry.header.size)
+            if schedule.is_due(entry) || self.lacks_link(entry)? {
+                ignore_damage(self.verify_stored(key, hash))?;
+                return Ok(entry.header.size);
+            }
+            // The first phase checks only the bytes that reached the log.
+            if entry.address >= schedule.rebuilt_end {
+                let verify = |chain: &StoredChain| Ok(chain.encodings[0].verify_checksums()?);
+                ignore_damage(self.use_chain(key, hash, verify))?;
+                return Ok(entry.header.stored_bytes);
+            }
+            Ok(0)
         };
         let (after, byte_count) = self.visit_entries(after, byte_budget, check_entry)?;
         if after.is_none() {

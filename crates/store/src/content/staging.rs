@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_delta::{
-    EncodeOptions, EncodeSummary, Encoding, PART_BYTES, ReadAt, SignatureBuilder, copy_and_hash,
-    encode_delta, encode_snapshot,
+    Chain, EncodeOptions, EncodeSummary, Encoding, PART_BYTES, ReadAt, SignatureBuilder,
+    copy_and_hash, encode_delta, encode_snapshot,
 };
 use deltastore_model::limits::CHAIN_DEPTH_MAX;
 use deltastore_model::{Content, ContentHash};
+use deltastore_scheduler::run_both;
 
 use super::cache::{CacheItem, Part};
 use super::chain::{StoredChain, check_rebuilt_hash, read_whole};
@@ -89,18 +90,25 @@ impl StagedEncoding<'_> {
         })
     }
 
-    /// Fails if a read without caches would decode more than `work_bytes_max`. The chain is traced
-    /// only if this link may need more than its share of that, or reorders a content of several parts.
-    pub fn check_read_work(&self, work_bytes_max: u64) -> Result<()> {
-        let Some(Base { chain, link_index }) = self.base else { return Ok(()) };
+    /// Returns whether this is a client's delta that becomes the stored form of a new content, so that
+    /// the insert succeeds only by rebuilding it.
+    pub fn is_confirmable(&self, previous: Option<IndexValue>) -> bool {
+        self.is_from_client && previous.is_none() && self.fits_on_base()
+    }
+
+    /// Returns the view whose `trace_read_work` fails if a read without caches would decode more than
+    /// `work_bytes_max`. That is necessary only if this link may need more than its share of that, or
+    /// reorders a content of several parts.
+    pub fn open_traced_view(&self, work_bytes_max: u64) -> Result<Option<Chain>> {
+        let Some(Base { chain, link_index }) = self.base else { return Ok(None) };
         let access = self.encoding.measure_base_access()?;
         if access.frame_bytes > work_bytes_max / u64::from(CHAIN_DEPTH_MAX)
             || access.is_reordering && self.encoding.get_target_size() > PART_BYTES
         {
             let view = chain.fold_links(Some(&self.encoding), link_index)?;
-            view.with_work_limit(work_bytes_max).trace_read_work()?;
+            return Ok(Some(view.with_work_limit(work_bytes_max)));
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns the rank of the record that replaces `previous`, and whether that rank is strict.
@@ -187,7 +195,7 @@ impl ContentStore {
             Some(base) => {
                 self.fold_uncached_links(base.chain, &staged.encoding, base.link_index)?
             }
-            None => deltastore_delta::Chain::new(vec![staged.encoding.clone()], None)?,
+            None => Chain::new(vec![staged.encoding.clone()], None)?,
         };
         let view = view.with_work_limit(target.work_bytes_max);
         let is_whole = self.caches.is_whole(target.content.size);
@@ -236,20 +244,28 @@ impl ContentStore {
         precondition: Precondition,
         is_recompressed: bool,
     ) -> Result<bool> {
+        let is_confirmed = staged.is_confirmable(precondition.previous);
         let (staged, attachment) = self.localize_encoding(staged)?;
         let is_cached = !is_recompressed && self.caches.keeps_head(target.content.size);
-        staged.check_read_work(target.work_bytes_max)?;
         let rebuilt = staged.blob.take_rebuilt();
         let rebuilt = rebuilt.filter(|rebuilt| rebuilt.is_current(staged.base, precondition.epoch));
-        let (bytes, signature) = match rebuilt.map(|rebuilt| rebuilt.content) {
+        let verify = || match rebuilt.map(|rebuilt| rebuilt.content) {
             Some(LoadedContent { hash, bytes, signature, .. }) => {
                 check_rebuilt_hash(hash, target.content.hash)?;
-                (bytes.or(target.bytes.clone()), signature)
+                Ok((bytes.or(target.bytes.clone()), signature))
             }
-            None => (self.verify_encoding(target, &staged, is_cached)?, None),
+            None => self.verify_encoding(target, &staged, is_cached).map(|bytes| (bytes, None)),
+        };
+        let (bytes, signature) = match staged.open_traced_view(target.work_bytes_max)? {
+            Some(view) => {
+                let (verified, traced) = run_both(verify, move || view.trace_read_work());
+                traced?;
+                verified?
+            }
+            None => verify()?,
         };
         let (id, content) = (target.id, target.content);
-        let flags = Flags { is_recompressed, ..Flags::default() };
+        let flags = Flags { is_recompressed, is_confirmed, ..Flags::default() };
         let Some(entry) =
             self.append_encoding((id, content), &staged, attachment, precondition, flags)?
         else {

@@ -36,7 +36,7 @@ pub struct Storage {
     pub has_new_garbage: AtomicBool,
     pub read_bytes: Arc<AtomicU64>,
     /// Whether the log is on another disk than the index, which is then expected to rotate.
-    is_log_separate: bool,
+    pub is_log_separate: bool,
 }
 
 impl Storage {

@@ -97,7 +97,9 @@ impl ContentStore {
         let results = &self.attachment_checks.results;
         let result = results.lock().entry(attachment.id).or_default().clone();
         let mut is_intact = result.lock();
-        if !*is_intact && compute_checksum(&self.storage.open_body(entry)?)? != attachment.checksum
+        if !*is_intact
+            && compute_checksum(&self.storage.open_body(entry)?, self.storage.is_log_separate)?
+                != attachment.checksum
         {
             return Err(create_checksum_error(attachment));
         }

@@ -32,7 +32,7 @@ fn confirm_history(versions: &[Vec<u8>]) -> Vec<(InsertRequest, Confirmation)> {
 fn create_confirmed_store(versions: &[Vec<u8>]) -> Fixture {
     let store = create_store(&versions[0]);
     for (request, confirmation) in confirm_history(versions) {
-        store.insert_confirmed(request, confirmation).unwrap();
+        store.insert_confirmed(request, confirmation, None).unwrap();
     }
     store
 }
@@ -91,7 +91,7 @@ fn confirmation_of_another_delta_base_or_content_defers_nothing() {
     for request in requests {
         let store = create_store(&versions[0]);
         store.insert_raw(None, &other_base);
-        let result = store.insert_confirmed(request, confirmation);
+        let result = store.insert_confirmed(request, confirmation, None);
         assert!(matches!(result, Err(StoreError::HashMismatch { .. })), "{result:?}");
         assert_eq!(store.get_statistics().content_count, 2);
     }
@@ -103,9 +103,27 @@ fn damaged_base_takes_no_confirmed_delta() {
     let (request, confirmation) = confirm_history(&versions).remove(0);
     let store = create_store(&versions[0]);
     store.flip_stored_byte(&versions[0][SIZE - 1000..][..32]);
-    let result = store.insert_confirmed(request, confirmation);
+    let result = store.insert_confirmed(request, confirmation, None);
     assert!(matches!(result, Err(StoreError::MissingBase)), "{result:?}");
     assert_eq!(store.list_damaged(9).len(), 1);
+}
+
+#[test]
+fn earlier_check_of_a_base_counts_only_for_the_same_links() {
+    let versions = create_history(9, SIZE, 3);
+    let (request, confirmation) = confirm_history(&versions).remove(1);
+    for is_stored_again in [false, true] {
+        let store = create_confirmed_store(&versions[..2]);
+        let checked = store.check_base(KEY, compute_hash(&versions[1])).unwrap();
+        if is_stored_again {
+            store.purge_contents(KEY, &[compute_hash(&versions[0])]).unwrap();
+        }
+        let start_bytes = store.get_statistics().disk_read_bytes;
+        store.insert_confirmed(request.clone(), confirmation, Some(&checked)).unwrap();
+        let byte_count = store.get_statistics().disk_read_bytes - start_bytes;
+        assert_eq!(byte_count > SIZE as u64 / 2, is_stored_again, "byte_count={byte_count}");
+        store.assert_readable(KEY, &versions[1..]);
+    }
 }
 
 #[test]
@@ -114,7 +132,7 @@ fn confirmed_delta_on_a_full_chain_is_rebuilt() {
     let (request, confirmation) = confirm_history(&versions[16..]).remove(0);
     let store = create_store(&versions[0]);
     store.insert_history(KEY, &versions[..17]);
-    store.insert_confirmed(request, confirmation).unwrap();
+    store.insert_confirmed(request, confirmation, None).unwrap();
     assert_eq!(get_backlog_length(&store), 0);
     store.assert_readable(KEY, &versions);
 }
