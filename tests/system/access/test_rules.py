@@ -119,15 +119,15 @@ async def test_absent_site_is_named_and_blocks_only_a_branch_with_denied_files()
         assert len((await run_cli(admin, "access", "list"))["rules"]) == 1
 
 
-async def test_node_that_missed_a_branch_serves_none_of_its_denied_files() -> None:
+async def test_node_that_was_down_during_a_branch_serves_none_of_its_denied_files() -> None:
     async with open_dev(nodes=3) as cluster:
-        admin, paused = cluster.nodes[0].client, cluster.nodes[-1]
-        kim = connect_client(await create_user(admin, "kim", read=[""]), paused)
+        admin, absent = cluster.nodes[0].client, cluster.nodes[-1]
+        kim = connect_client(await create_user(admin, "kim", read=[""]), absent)
         await admin.save_file(SECRET, b"plan")
         await edit_access(admin, create_rule("deny", "kim", "game/main/props/secret"))
-        cluster.kill_nodes([paused])
+        cluster.kill_nodes([absent])
         await run_cli(admin, "branch", "create", "game/main", "game/next")
-        cluster.restart_nodes([paused])
+        cluster.restart_nodes([absent])
         assert (await kim.read_file(SECRET.replace("main", "next"))).status == 403
 
 

@@ -5,6 +5,7 @@
 //! return, and a version of the file `tip`, whose parents are the edits that its author's site had. So
 //! no replica or backup has an edit without those. Edits apply in the order of their numbers, and each
 //! has a number above those of all acknowledged edits. Concurrent ones all apply, by their names.
+//! Only a branch mapping is saved before the other sites are asked; see `Revocations::add_branch`.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;

@@ -20,8 +20,8 @@ use std::time::Duration;
 
 use deltastore_cluster::{Node, RecordCoverage};
 use deltastore_model::api::{
-    AccessEdit, Identity, PAGE_ENTRY_COUNT_DEFAULT, RevocationTimeReply, UnconfirmedNodes,
-    create_purge_prefix,
+    AccessEdit, BranchMapping, Identity, PAGE_ENTRY_COUNT_DEFAULT, RevocationTimeReply,
+    UnconfirmedNodes, create_purge_prefix,
 };
 use deltastore_model::{
     Change, ChangeHeader, ChangeRecord, Entry, Error, ErrorCode, FileHeads, FilePath, HistoryId,
@@ -244,6 +244,33 @@ impl Revocations {
             return Ok(paths);
         }
         edits.iter().try_for_each(|edit| state.rule_set.check_edit(edit))?;
+        self.save_and_load(node, author, request_id, edits).await
+    }
+
+    /// Like `edit_access` for `mapping`, which must follow those of all existing branches. It assumes
+    /// that this site has them, and saves again if it had not.
+    pub async fn add_branch(
+        &self,
+        node: &Node,
+        author: &str,
+        mapping: &BranchMapping,
+    ) -> Result<Vec<FilePath>> {
+        let edits = [AccessEdit::AddBranch(mapping.clone())];
+        let create_id = || hex::encode(rand::random::<[u8; 16]>());
+        let paths = self.save_and_load(node, author, &create_id(), &edits).await?;
+        if self.access.get_state().rule_set.is_last_branch(mapping) {
+            return Ok(paths);
+        }
+        self.save_and_load(node, author, &create_id(), &edits).await
+    }
+
+    async fn save_and_load(
+        &self,
+        node: &Node,
+        author: &str,
+        request_id: &str,
+        edits: &[AccessEdit],
+    ) -> Result<Vec<FilePath>> {
         let path = save_edits(node, author, request_id, edits.into()).await?;
         let load = async {
             self.apply_announcement(&[path]).await?;

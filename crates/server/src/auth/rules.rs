@@ -180,6 +180,10 @@ impl RuleSet {
         self.branches.iter().any(|(_, directories)| *directories == expected)
     }
 
+    pub fn is_last_branch(&self, mapping: &BranchMapping) -> bool {
+        self.branches.last().is_some_and(|(last, _)| last == mapping)
+    }
+
     fn list_groups(&self, user: &str) -> BTreeSet<String> {
         let groups = self.groups.iter().filter(|(_, members)| members.contains(user));
         groups.map(|(name, _)| name.clone()).collect()

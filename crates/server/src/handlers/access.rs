@@ -82,10 +82,7 @@ pub async fn register_branch(call: &Call, source: &FilePath, destination: &FileP
             )));
         }
     }
-    let (request_id, edits) =
-        (compute_request_id(call, &mapping).to_hex(), [AccessEdit::AddBranch(mapping.clone())]);
-    let user = call.principal.get_user();
-    let paths = revocations.edit_access(node, user, &request_id[..32], &edits).await?;
+    let paths = revocations.add_branch(node, call.principal.get_user(), &mapping).await?;
     if !revocations.access.get_state().rule_set.has_denial_in(&mapping) {
         return Ok(());
     }
