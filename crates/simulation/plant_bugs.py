@@ -244,8 +244,8 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
         [
             (
                 "store/src/catalog/numbers.rs",
-                "last.as_of.max(change.last_version_address + 1)",
-                "change.last_version_address + 1",
+                "last.as_of.max(addresses.end)",
+                "addresses.end",
             )
         ],
     ),
@@ -326,6 +326,26 @@ SKIP_INVENTORY = ("cluster/src/repair/inventory.rs", "in [false, true] {", "in [
 
 # Each reverted fix has the scenarios that must fail, and its edits.
 REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
+    "branch-at-one-site": (
+        ["an_acknowledged_branch_survives_a_crash_of_all_nodes_and_the_erasure_of_its_site"],
+        [
+            (
+                "cluster/src/depot_log/branches.rs",
+                "self.confirm_at_other_site(view, partition, site).await?",
+                "self.replicator.get_log_head(partition)?",
+            )
+        ],
+    ),
+    "snapshot-without-branches": (
+        ["a_listing_repairs_a_replica_that_lacks_a_branch"],
+        [
+            (
+                "cluster/src/catalog/snapshot.rs",
+                "(summary, head.length)",
+                "(summary, 0 * head.length)",
+            )
+        ],
+    ),
     "confirmation-without-digest": (
         ["delta_that_changes_in_transit_is_not_stored"],
         [(CONFIRMATION, "compute_hash(&staged.blob)?.into()", "ContentHash::default()")],

@@ -4,7 +4,8 @@
 mod copy;
 
 use deltastore_model::api::{
-    self, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
+    self, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply, MergeDocument,
+    MergeQuery, MergeReply,
 };
 use deltastore_model::{ErrorCode, FilePath, fold_path};
 use hyper::Method;
@@ -167,6 +168,21 @@ impl Client {
     pub async fn list_branches(&self, prefix: &str) -> Result<Vec<Branch>> {
         let query = BranchesQuery { prefix: prefix.into() };
         Ok(self.query_depot::<BranchesReply>("/v1/branches", prefix, &query).await?.branches)
+    }
+
+    /// Returns the merge with the newest tree of `source` that `destination` has at `number`, or else now.
+    pub async fn find_last_merge(
+        &self,
+        source: &str,
+        destination: &str,
+        number: Option<u64>,
+    ) -> Result<Option<MergeDocument>> {
+        let query = MergeQuery {
+            source: source.into(),
+            destination: normalize_prefix(destination)?,
+            number,
+        };
+        Ok(self.query_depot::<MergeReply>("/v1/merge", &query.destination, &query).await?.merge)
     }
 
     /// Returns the source of `directory`, if that is a branch or in one. Of a branch that is stored as

@@ -72,7 +72,7 @@ impl SaveRequest {
     }
 }
 
-/// What a save states besides its versions. None of it is part of their ids.
+/// What a save states besides its versions. Only `merge` is part of their ids.
 #[derive(Clone, Debug, Default)]
 pub struct CommitOptions {
     /// The change gets a higher number than these: at most `limits::CHANGE_PREDECESSOR_COUNT_MAX`
@@ -88,6 +88,8 @@ pub struct CommitOptions {
     pub releases: HashMap<String, LockRequestId>,
     /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
     pub workspace: Option<String>,
+    /// Makes the change complete a merge of branches; see `Client::find_last_merge`.
+    pub merge: Option<api::MergeRequest>,
 }
 
 impl CommitOptions {
@@ -391,6 +393,7 @@ fn create_commit_request(
         time: request.time,
         entries: request.entries.iter().enumerate().map(convert_entry).collect::<Result<_>>()?,
         predecessors: commit.options.split_predecessors().1.into(),
+        merge: commit.options.merge.clone(),
     };
     let mut post_request = add_save_headers(Request::new(Method::POST, "/v1/changes"), commit);
     // Another site may lack the content of a copy.
@@ -448,6 +451,7 @@ impl Client {
             && !upload.transfer.names_base
             && fits_in_query(&request)
             && options.split_predecessors().1.is_empty()
+            && options.merge.is_none()
         {
             return Ok(vec![self.save_file(commit, upload, progress).await?]);
         }

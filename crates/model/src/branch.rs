@@ -61,7 +61,7 @@ impl Branch {
 }
 
 fn check_directories(source: &FilePath, destination: &FilePath) -> Result<()> {
-    if source.get_folded().split('/').next() == Some(destination.get_depot()) {
+    if source.get_directory_depot() == destination.get_depot() {
         return Ok(());
     }
     Err(ErrorCode::InvalidRequest.with_message(format!(

@@ -96,6 +96,11 @@ impl FilePath {
         self.folded.split_once('/').map_or("", |(depot, _)| depot)
     }
 
+    /// Returns the depot of the files below this path.
+    pub fn get_directory_depot(&self) -> &str {
+        self.folded.split('/').next().unwrap_or_default()
+    }
+
     /// Returns the name within the system depot, or `None` for a user's path.
     pub fn get_system_name(&self) -> Option<&str> {
         self.spelling.strip_prefix(SYSTEM_DEPOT_PREFIX)

@@ -13,6 +13,7 @@ pub mod downloads;
 mod listing_filters;
 pub mod listings;
 pub mod locks;
+pub mod merges;
 pub mod past_listings;
 pub mod patterns;
 pub mod polls;

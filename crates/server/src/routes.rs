@@ -12,8 +12,8 @@ use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
     access, administration, backups, batches, branches, changes, claims, downloads, listings,
-    locks, patterns, polls, purges, reads, saves, tag_creation, tags, tickets, tokens, tree_pages,
-    trees, uploads,
+    locks, merges, patterns, polls, purges, reads, saves, tag_creation, tags, tickets, tokens,
+    tree_pages, trees, uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -274,6 +274,10 @@ fn list_history_routes() -> Vec<Route> {
             .with_headers(&["Idempotency-Key"])
             .with_request(describe_json::<CreateBranchRequest>())
             .with_created::<CreatedBranchReply>(),
+        route!(GET "/v1/merge", Read, merges::find_last_merge)
+            .with_summary("Find the newest tree of one directory that was merged into another")
+            .with_query::<MergeQuery>()
+            .with_reply(describe_json::<MergeReply>()),
         route!(GET "/v1/tags", Read, tags::list_tags)
             .with_summary("List the tags whose prefix is at least partly readable")
             .with_query::<PageQuery>()

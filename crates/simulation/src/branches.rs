@@ -128,7 +128,10 @@ impl World {
             destination: parse_directory(&plan.destination)?,
             takes_newest: plan.takes_newest,
         };
-        let create = async |node: Arc<Node>| match node.create_branch(request).await? {
+        let create = async |node: Arc<Node>| match node
+            .create_branch(node.prepare_branch(request).await?)
+            .await?
+        {
             (branch, true) => Ok(branch),
             (_, false) => {
                 Err(ErrorCode::InvalidRequest.with_message("another client's branch is equal"))

@@ -68,6 +68,7 @@ pub mod request_kind {
     /// Every kind is below this.
     pub const END: u8 = 64;
     pub const GET_REBUILD_STATES: u8 = 110;
+    pub const CONFIRM_BRANCH: u8 = 122;
 }
 
 /// What a rule may know about a message.

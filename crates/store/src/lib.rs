@@ -18,7 +18,7 @@ pub use catalog::trees::*;
 pub use catalog::{
     Applied, AppliedEntry, BranchPlan, BranchPosition, Catalog, CatalogOptions, ChangeKey,
     ContentReference, Dependency, FeedOffset, ListQuery, LockCheck, LockQuery, LogPosition,
-    NumberingPlan, NumberingQuery, Summary,
+    MergeQuery, NumberedMerge, NumberingPlan, NumberingQuery, Summary,
 };
 pub use content::{
     Announcement, CheckedBase, Confirmation, ContentInfo, ContentInput, ContentOptions,

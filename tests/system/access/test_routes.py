@@ -143,6 +143,10 @@ def list_read_cases(root: str, denied: str, secret: Json, public: Json, state: J
         "list_tags": [filtered(get("tags"))],
         "list_locks": cover_prefixes("locks"),
         "list_branches": cover_prefixes("branches"),
+        "find_last_merge": [
+            get("merge", source=root, destination="other"),
+            get("merge", source="other", destination=root),
+        ],
         "list_policies": [filtered(get("policies", prefix=root))],
         "check_access": [get(f"access/check?user=ann&{urlencode({'path': path})}")],
         "get_identity": [filtered(get("whoami"))],

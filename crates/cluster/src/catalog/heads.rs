@@ -40,7 +40,7 @@ impl Request for GetHeads {
 
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Heads> {
         let partition = view.layout.get_partition(self.path.get_depot());
-        let start_id = reader.replicator.check_readable(view, partition)?;
+        let start_id = reader.replica.check_ready(view, partition)?;
         reader.run_deferred_repairs(view, partition).await?;
         let Self { path, mut required_ids, includes_versions } = self;
         let read_ids = || reader.catalog.access_store(|catalog| catalog.get_head_ids(&path));

@@ -37,7 +37,7 @@ impl Request for GetSnapshot {
 
     async fn serve(mut self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Snapshot> {
         let start_id = reader.replica.get_start_id();
-        self.0.retain(|&partition| reader.replicator.check_readable(view, partition).is_ok());
+        self.0.retain(|&partition| reader.replica.check_ready(view, partition).is_ok());
         let before = reader.summarize_states(&self.0)?;
         let position = reader.catalog.get_position();
         let after = reader.summarize_states(&self.0)?;
@@ -82,7 +82,7 @@ impl Request for RepairFrom {
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<LogPosition> {
         let start_id = reader.replica.get_start_id();
         for &partition in &self.partitions {
-            reader.replicator.check_readable(view, partition)?;
+            reader.replica.check_ready(view, partition)?;
         }
         if self.is_deferred {
             self.repairs.into_iter().for_each(|repair| reader.add_deferred_repair(repair));

@@ -2,17 +2,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::{
-    BranchRequest, ClosedTimes, ErrorCode, LogHead, LogOperation, NumberedBranch, Partition,
-    PathPrefix, Result, Site,
+    BranchRequest, ChangeId, ClosedTimes, ErrorCode, LogHead, LogOperation, NumberedBranch,
+    Partition, PathPrefix, Result, Site,
 };
 use deltastore_store::BranchPlan;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::commands::Command;
+use super::commands::{Command, create_collection_rules};
 use super::state::DepotLog;
+use crate::consensus::{Vote, VotingRule};
+use crate::replication::LearnLog;
 use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
 
 /// One round numbers the saves, one has the branch, and one follows a change of the leader.
@@ -20,6 +23,33 @@ const ROUND_COUNT_MAX: u32 = 4;
 
 /// A branch, and whether the request or an earlier attempt of it has created it.
 pub type CreatedBranch = (NumberedBranch, bool);
+
+/// A valid request, with the unnumbered saves of its depot at `start_time`.
+pub struct PreparedBranch {
+    request: BranchRequest,
+    ids: Vec<ChangeId>,
+    start_time: Instant,
+    /// What the listing has left of the request's timeout.
+    remaining_time: Duration,
+}
+
+/// Makes a ready replica apply and sync a log that ends with a branch.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ConfirmBranch(LearnLog);
+
+impl Request for ConfirmBranch {
+    type Handler = DepotLog;
+    type Reply = Vote<()>;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<Vote<()>> {
+        let partition = self.0.partition;
+        let start_id = log.replica.check_ready(view, partition)?;
+        self.0.serve(&log.replicator, view).await?;
+        log.catalog.sync_store().await?;
+        log.replicator.create_vote(view, (partition, start_id), None, ())
+    }
+}
 
 /// Returns those of `partitions` that are ready, and their branches with a path under `prefix`.
 #[derive(Serialize, Deserialize)]
@@ -35,7 +65,7 @@ impl Request for ListBranches {
 
     async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let (Self { mut partitions, prefix }, start_id) = (self, log.replica.get_start_id());
-        partitions.retain(|&partition| log.replicator.check_readable(view, partition).is_ok());
+        partitions.retain(|&partition| log.replica.check_ready(view, partition).is_ok());
         let mut branches =
             log.catalog.access_store(|catalog| catalog.list_branches(prefix.as_str()))?;
         branches.retain(|numbered| {
@@ -46,17 +76,15 @@ impl Request for ListBranches {
 }
 
 impl DepotLog {
-    /// Decides `request`, which `site` has sent, as the leader. Returns the log that has decided it.
+    /// Decides `request`, as the leader, after it has numbered `required_ids`. `site` began to collect
+    /// those at `start_time`. Returns the log that has decided it.
     pub(super) async fn decide_branch(
         self: &Arc<Self>,
         view: &Arc<View>,
         target @ (partition, _): (Partition, u64),
-        request: &BranchRequest,
-        site: &Site,
+        (request, site, start_time): (&BranchRequest, &Site, Instant),
+        mut required_ids: Vec<ChangeId>,
     ) -> Outcome<(LogHead, Result<CreatedBranch>)> {
-        let start_time = Instant::now();
-        let mut required_ids =
-            self.collect_unnumbered(view, request.destination.get_depot(), site).await?;
         for round_index in 0..=ROUND_COUNT_MAX {
             let (checked_head, mut operation) = (self.replicator.get_log_head(partition)?, None);
             if required_ids.is_empty()
@@ -76,10 +104,8 @@ impl DepotLog {
                     // Only a round shows that this replica's log is current.
                     _ if round_index == 0 => {}
                     BranchPlan::Exists { branch, is_own } => {
-                        return Ok((
-                            self.replicator.get_log_head(partition)?,
-                            Ok((branch, is_own)),
-                        ));
+                        let head = self.confirm_at_other_site(view, partition, site).await?;
+                        return Ok((head, Ok((branch, is_own))));
                     }
                     BranchPlan::Refuse(error) => return Ok((checked_head, Err(error))),
                 }
@@ -90,21 +116,69 @@ impl DepotLog {
         Err(Failure::Restarted)
     }
 
-    /// Has `request` decided in the log of its depot, and makes this site apply the branch.
-    pub async fn create_branch(self: &Arc<Self>, request: BranchRequest) -> Result<CreatedBranch> {
+    /// Makes a site other than `site` store this replica's log up to its last branch, and returns that log.
+    /// So the catch-up of `site` after a disk fault finds the branch applied, not only accepted.
+    async fn confirm_at_other_site(
+        &self,
+        view: &Arc<View>,
+        partition: Partition,
+        site: &Site,
+    ) -> Outcome<LogHead> {
+        let head = self.catalog.access_store(|catalog| catalog.get_last_branch_head(partition))?;
+        let rule = match view.get_site().name == site.name {
+            true => VotingRule::create_log_majority(view, partition),
+            false => VotingRule::create_site_quorum(view.get_site(), partition),
+        };
+        let request = ConfirmBranch(LearnLog { partition, head, source: view.name.clone() });
+        self.proposer.collect_votes(view, &rule, request).await.map(|_| head)
+    }
+
+    async fn list_required_ids(self: &Arc<Self>, depot: &str) -> Outcome<(Vec<ChangeId>, Instant)> {
+        let (view, start_time) = (&self.rpc.get_view(), Instant::now());
+        let rules = create_collection_rules(view, depot, view.get_site());
+        let replies = self.list_unnumbered(view, depot, &rules).await?;
+        Ok((replies.into_iter().flat_map(|(_, ids)| ids).collect(), start_time))
+    }
+
+    /// Lists the saves that need numbers before the branch of `request`. The leader could do that too, but
+    /// this round trip overlaps the caller's, and meanwhile most of them get their numbers.
+    pub async fn prepare_branch(
+        self: &Arc<Self>,
+        request: BranchRequest,
+    ) -> Result<PreparedBranch> {
         request.validate()?;
         self.rpc.history.check_current()?;
-        let (view, deadline) = (self.rpc.get_view(), Instant::now() + REQUEST_TIMEOUT);
-        let partition = view.layout.get_partition(request.destination.get_depot());
-        self.check_reachable_voters(&view, partition, "branches")?;
-        let request = &request;
+        let (view, depot) = (self.rpc.get_view(), request.destination.get_depot());
+        self.check_reachable_voters(&view, view.layout.get_partition(depot), "branches")?;
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let (ids, start_time) = retry_until(deadline, |_| self.list_required_ids(depot)).await?;
+        Ok(PreparedBranch { request, ids, start_time, remaining_time: deadline - Instant::now() })
+    }
+
+    /// Has the branch decided in the log of its depot, and makes this site apply it.
+    pub async fn create_branch(
+        self: &Arc<Self>,
+        prepared: PreparedBranch,
+    ) -> Result<CreatedBranch> {
+        let PreparedBranch { request, ids, start_time, remaining_time } = &prepared;
+        let (depot, deadline) = (request.destination.get_depot(), Instant::now() + *remaining_time);
         let create = |attempt_index| async move {
-            let (view, command) = (self.rpc.get_view(), Command::Branch(request.clone().into()));
+            // A listed save that was not acknowledged may have been lost.
+            let (ids, start_time) = match attempt_index {
+                0 => (ids.clone(), *start_time),
+                _ => self.list_required_ids(depot).await?,
+            };
+            let (view, request) = (self.rpc.get_view(), request.clone().into());
+            let (partition, age) = (view.layout.get_partition(depot), start_time.elapsed());
+            let command = Command::Branch { request, ids, age };
             let decision = self.submit_command(&view, partition, command).await?;
             let may_be_pending = decision.has_other_receiver || attempt_index > 0;
             match *decision.branch.ok_or(Failure::Restarted)? {
                 Ok(created) => {
-                    self.confirm_locks(&view, decision.announcement, Vec::new()).await?;
+                    let rule = VotingRule::create_site_quorum(view.get_site(), partition);
+                    self.proposer
+                        .collect_votes(&view, &rule, ConfirmBranch(decision.announcement))
+                        .await?;
                     Ok(created)
                 }
                 // A destination stays taken, but a lock or a conflict can end before another node decides.

@@ -24,7 +24,7 @@ use super::state::{DepotLog, Leadership, Submission, list_candidates};
 use crate::consensus::{Vote, VotingRule};
 use crate::replication::{LearnLog, VersionKey};
 use crate::rpc::{
-    Failure, FanOut, Health, Outcome, Peer, Request, View, compute_encoded_size,
+    Failure, FanOut, Health, Outcome, Peer, Replies, Request, View, compute_encoded_size,
     compute_transfer_timeout,
 };
 
@@ -55,7 +55,12 @@ pub(super) enum Command {
         close_time_us: Option<i64>,
     },
     Lock(LockRequest),
-    Branch(Box<BranchRequest>),
+    /// Numbers `ids`, whose collection began `age` ago, and then creates the branch.
+    Branch {
+        request: Box<BranchRequest>,
+        ids: Vec<ChangeId>,
+        age: Duration,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -129,7 +134,7 @@ impl SubmitCommand {
         log: &Arc<DepotLog>,
         view: &Arc<View>,
     ) -> Outcome<Option<Decision>> {
-        let partition = self.partition;
+        let (partition, start_time) = (self.partition, Instant::now());
         let start_id = log.replica.check_ready(view, partition)?;
         if let Some(Leadership::Lagging(failure)) = log.leaderships.lock().get(&partition) {
             return Err(failure.clone());
@@ -148,10 +153,16 @@ impl SubmitCommand {
                     unconfirmed_path = path;
                     return Ok(head);
                 }
-                Command::Branch(request) => {
+                Command::Branch { request, age, .. } => {
+                    let start_time = start_time.checked_sub(*age).unwrap_or(start_time);
                     let (site, _) = view.layout.find_node(&self.sender).ok_or(Failure::Absent)?;
-                    let (head, created) =
-                        Box::pin(log.decide_branch(view, target, request, site)).await?;
+                    let (head, created) = Box::pin(log.decide_branch(
+                        view,
+                        target,
+                        (request, site, start_time),
+                        required_ids,
+                    ))
+                    .await?;
                     branch = Some(created.into());
                     return Ok(head);
                 }
@@ -254,7 +265,17 @@ impl SubmitCommand {
                 }
                 Ok(ids)
             }
-            Command::Lock(_) | Command::Branch(_) => Ok(Vec::new()),
+            Command::Lock(_) => Ok(Vec::new()),
+            Command::Branch { ids, .. } => {
+                log.replicator.ensure_changes(view, self.partition, ids.clone(), None).await?;
+                let (partition, ids) = (self.partition, ids.clone());
+                let select_unnumbered = move |catalog: &Catalog| {
+                    let select =
+                        |id| catalog.awaits_number(partition, id).map(|is_so| is_so.then_some(id));
+                    ids.into_iter().map(select).filter_map(Result::transpose).collect()
+                };
+                log.catalog.run_job(false, select_unnumbered).await
+            }
         }
     }
 }
@@ -278,6 +299,20 @@ impl Request for ListUnnumbered {
         });
         log.replicator.create_vote(view, (partition, start_id), None, ids.await?)
     }
+}
+
+/// Returns the rules whose voters hold every save of `depot` that `site` has acknowledged.
+pub(super) fn create_collection_rules<'a>(
+    view: &'a View,
+    depot: &str,
+    site: &'a Site,
+) -> Vec<VotingRule<'a>> {
+    let partition = view.layout.get_partition(depot);
+    let mut rules = vec![VotingRule::create_log_majority(view, partition)];
+    if site.state == SiteState::Active {
+        rules.push(VotingRule::create_site_quorum(site, partition));
+    }
+    rules
 }
 
 fn create_backlog_failure() -> Failure {
@@ -401,32 +436,40 @@ impl DepotLog {
         depot: &str,
         site: &Site,
     ) -> Outcome<Vec<ChangeId>> {
-        let partition = view.layout.get_partition(depot);
-        let mut rules = vec![VotingRule::create_log_majority(view, partition)];
-        if site.state == SiteState::Active {
-            rules.push(VotingRule::create_site_quorum(site, partition));
-        }
-        self.collect_from_voters(view, depot, &rules).await
+        self.collect_from_voters(view, depot, &create_collection_rules(view, depot, site)).await
     }
 
-    /// Stores and returns the unnumbered changes of `depot` that the voters of each rule hold.
+    /// Returns the unnumbered changes of `depot` that the voters of each rule hold, each with one holder.
+    pub(super) async fn list_unnumbered(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        depot: &str,
+        rules: &[VotingRule<'_>],
+    ) -> Outcome<Replies<Vec<ChangeId>>> {
+        let mut polls = Vec::new();
+        for rule in rules {
+            polls.push(self.proposer.collect_votes(view, rule, ListUnnumbered(depot.into())));
+        }
+        let (mut all_ids, mut replies) = (BTreeSet::new(), Vec::new());
+        for (peer, vote) in try_join_all(polls).await?.into_iter().flatten() {
+            let mut ids = vote.state.ok_or_else(create_backlog_failure)?;
+            ids.retain(|id| all_ids.insert(*id));
+            replies.push((peer, ids));
+        }
+        Ok(replies)
+    }
+
+    /// Stores and returns the changes of `list_unnumbered`.
     pub(super) async fn collect_from_voters(
         self: &Arc<Self>,
         view: &Arc<View>,
         depot: &str,
         rules: &[VotingRule<'_>],
     ) -> Outcome<Vec<ChangeId>> {
-        let (partition, mut polls) = (view.layout.get_partition(depot), Vec::new());
-        for rule in rules {
-            polls.push(self.proposer.collect_votes(view, rule, ListUnnumbered(depot.into())));
-        }
-        let mut all_ids = BTreeSet::new();
-        for votes in try_join_all(polls).await? {
-            for (peer, vote) in votes {
-                let mut ids = vote.state.ok_or_else(create_backlog_failure)?;
-                ids.retain(|id| all_ids.insert(*id));
-                self.replicator.ensure_changes(view, partition, ids, Some(&peer)).await?;
-            }
+        let (partition, mut all_ids) = (view.layout.get_partition(depot), BTreeSet::new());
+        for (peer, ids) in self.list_unnumbered(view, depot, rules).await? {
+            all_ids.extend(ids.iter().copied());
+            self.replicator.ensure_changes(view, partition, ids, Some(&peer)).await?;
         }
         Ok(all_ids.into_iter().collect())
     }

@@ -21,8 +21,8 @@ use crate::content::{
     PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
 };
 use crate::depot_log::{
-    ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches, ListLocks, ListUnnumbered,
-    SubmitCommand,
+    ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches, ListLocks,
+    ListMerges, ListUnnumbered, SubmitCommand,
 };
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
@@ -146,6 +146,8 @@ define_request_kinds! {
     109 => ListRecordPaths at announcer,
     110 => GetRebuildStates at deferred_rebuilds,
     120 => ListBranches at depot_log,
+    121 => ListMerges at depot_log,
+    122 => ConfirmBranch at depot_log,
     130 => FindFeedStart at catalog_reader,
     131 => FindSharedNumber at trees,
 }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use deltastore_model::{
-    BranchRequest, ChangeNumber, Lock, LockOutcome, LockRequest, NumberQuery, NumberedBranch,
-    NumberedChange, PathPrefix, Result,
+    BranchRequest, ChangeNumber, FilePath, Lock, LockOutcome, LockRequest, NumberQuery,
+    NumberedBranch, NumberedChange, PathPrefix, Result,
 };
-use deltastore_store::LockQuery;
+use deltastore_store::{LockQuery, NumberedMerge};
 use tokio::time::Instant;
 
 use super::Node;
-use crate::depot_log::CreatedBranch;
+use crate::depot_log::{CreatedBranch, PreparedBranch};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 
 /// Each `depot` is folded, as `FilePath::get_depot` returns it.
@@ -65,10 +65,25 @@ impl Node {
         self.depot_log.submit_lock_request(request).await
     }
 
+    /// Makes the reads that precede `create_branch`. It changes nothing.
+    pub async fn prepare_branch(&self, request: BranchRequest) -> Result<PreparedBranch> {
+        self.depot_log.prepare_branch(request).await
+    }
+
     /// Creates a branch, and returns it once this site has applied it. After `outcome_unknown` the
-    /// caller repeats `request`. An equal branch without saves is returned too.
-    pub async fn create_branch(&self, request: BranchRequest) -> Result<CreatedBranch> {
-        self.depot_log.create_branch(request).await
+    /// caller repeats the request. An equal branch without saves is returned too.
+    pub async fn create_branch(&self, prepared: PreparedBranch) -> Result<CreatedBranch> {
+        self.depot_log.create_branch(prepared).await
+    }
+
+    /// Of the merges from the first of `directories` into the second, up to its depot's `number`, returns
+    /// the one with the highest source number.
+    pub async fn find_last_merge(
+        &self,
+        directories: (&FilePath, &FilePath),
+        number: ChangeNumber,
+    ) -> Result<Option<NumberedMerge>> {
+        self.depot_log.find_last_merge(directories, number).await
     }
 
     /// Returns the branches that this site knows and whose destinations have a path under `prefix`, by

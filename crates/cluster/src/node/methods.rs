@@ -232,14 +232,14 @@ impl Node {
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,
     ) -> Result<SaveOutcome> {
-        self.save_if_accepted(header, directives, requests, lock_check, &|_| Ok(())).await
+        self.save_if_accepted((header, None), directives, requests, lock_check, &|_| Ok(())).await
     }
 
-    /// Like `save_unless_locked`. It then fails as `check_change` does, unless a site that answers has
+    /// Like `save_unless_locked`, for a change that may record a merge. It then fails as `check_change` does, unless a site that answers has
     /// stored the change in an earlier attempt.
     pub async fn save_if_accepted(
         &self,
-        header: ChangeHeader,
+        header: (ChangeHeader, Option<Box<deltastore_model::BranchMerge>>),
         directives: LogDirectives,
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,

@@ -114,7 +114,7 @@ impl Purges {
         let entries = ids.iter().map(create_entry).collect();
         let saved = self
             .coordinator
-            .save_change(header, Default::default(), entries, None, &|_| Ok(()))
+            .save_change((header, None), Default::default(), entries, None, &|_| Ok(()))
             .await?;
         let saved = saved.expect("only a lock check refuses a save");
         let Version { change_id, entry, .. } = &saved[0].version;

@@ -305,26 +305,12 @@ impl Replicator {
     /// applied them before its start.
     pub fn list_recovered_entries(&self, partition: Partition) -> Outcome<Vec<Arc<LogEntry>>> {
         let length = self.logs.get_replica(partition)?.recovered_length.load(Ordering::SeqCst);
-        if length == 0 || self.get_log_head(partition)?.length >= length {
+        if self.get_log_head(partition)?.length >= length {
             return Ok(Vec::new());
         }
         let mut entries = self.get_log_state(partition)?.into_suffix().entries;
         entries.retain(|entry| entry.previous.length < length);
         Ok(entries)
-    }
-
-    /// Like `check_ready`, and also fails while a recovered entry has a branch, whose files this site may
-    /// have reported before.
-    pub fn check_readable(&self, view: &View, partition: Partition) -> Outcome<u64> {
-        let start_id = self.replica.check_ready(view, partition)?;
-        match self
-            .list_recovered_entries(partition)?
-            .iter()
-            .any(|entry| entry.get_branch().is_some())
-        {
-            true => Err(Failure::NotReady),
-            false => Ok(start_id),
-        }
     }
 
     /// Returns the destinations of the branches that this replica has accepted and not applied.

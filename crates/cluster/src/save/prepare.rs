@@ -7,9 +7,9 @@ use std::time::Duration;
 use deltastore_model::api::BodyFormat;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX};
 use deltastore_model::{
-    Change, ChangeHeader, ChangeRecord, Content, ContentHash, CopySource, Entry, ErrorCode, FileId,
-    FilePath, Layout, LogDirectives, ParentFile, Partition, Result, Stamp, StorageKey, Version,
-    VersionId,
+    BranchMerge, Change, ChangeHeader, ChangeRecord, Content, ContentHash, CopySource, Entry,
+    ErrorCode, FileId, FilePath, Layout, LogDirectives, ParentFile, Partition, Result, Stamp,
+    StorageKey, Version, VersionId,
 };
 use deltastore_scheduler::JobContext;
 use deltastore_store::{ContentInput, LockCheck};
@@ -163,7 +163,7 @@ impl SaveCoordinator {
     /// Saves `requests` as one atomic change, and returns when it is durable at two sites.
     pub async fn save_change(
         self: &Arc<Self>,
-        header: ChangeHeader,
+        (header, merge): (ChangeHeader, Option<Box<BranchMerge>>),
         directives: LogDirectives,
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,
@@ -234,7 +234,7 @@ impl SaveCoordinator {
         let content_bytes: u64 = contents.iter().map(|held| held.name.content.size).sum();
         let deadline = compute_deadline(start_time, content_bytes + entry_bytes);
         let header = self.conceal_storage_keys(header, &entries, &stamp, deadline).await?;
-        let change = Change::new(header, entries)?.with_directives(directives)?;
+        let change = Change::new_with_merge(header, entries, merge)?.with_directives(directives)?;
         if let Some(check) = violated_check {
             let is_forced = check.is_forced;
             let confirm =

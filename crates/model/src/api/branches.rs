@@ -1,4 +1,4 @@
-//! Branches: directories that inherit a numbered tree of their depot.
+//! Branches, which inherit a numbered tree of their depot, and the records of merges.
 
 use std::sync::Arc;
 
@@ -84,4 +84,41 @@ pub struct BranchesQuery {
 pub struct BranchesReply {
     /// Those in which the token may read a path, by depot and number.
     pub branches: Vec<BranchDocument>,
+}
+
+/// States that `destination`, which contains all files of the change, then includes the tree of `source`
+/// at `number`. It needs the right to read all of `source` and to write all of `destination`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MergeRequest {
+    /// A directory of any depot.
+    pub source: String,
+    pub number: u64,
+    /// If present, it must be that of the source's `DepotPosition` at `number`.
+    pub digest: Option<String>,
+    pub destination: String,
+}
+
+/// The query of `GET /v1/merge`, which needs the right to read all of both directories.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MergeQuery {
+    pub source: String,
+    pub destination: String,
+    /// Selects the destination's tree. By default, it covers every save that this site has acknowledged.
+    pub number: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct MergeDocument {
+    /// That of the change which recorded the merge.
+    pub number: u64,
+    pub source_number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct MergeReply {
+    /// Of the merges from exactly that source into that destination, the one with the highest
+    /// `source_number`.
+    pub merge: Option<MergeDocument>,
 }

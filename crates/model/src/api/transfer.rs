@@ -133,6 +133,9 @@ pub struct ChangeRequest {
     /// Changes of the depot that get lower numbers, in addition to those of `Deltastore-Predecessors`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub predecessors: Vec<ChangeId>,
+    /// Makes the change complete a merge of branches. It is part of the change's id.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub merge: Option<super::MergeRequest>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

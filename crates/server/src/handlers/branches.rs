@@ -4,7 +4,7 @@ use deltastore_model::api::{
     BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
 };
 use deltastore_model::{
-    BranchRequest, ChangeHeader, FilePath, NumberedBranch, PathPrefix, PathRange,
+    BranchRequest, ChangeHeader, FilePath, NumberedBranch, PathPrefix, PathRange, Result,
 };
 use hyper::StatusCode;
 
@@ -16,10 +16,13 @@ use crate::service::Call;
 /// Holds two paths and a message, with escapes.
 const BODY_BYTES_MAX: usize = 128 << 10;
 
+pub fn parse_directory(text: &str) -> Result<FilePath> {
+    FilePath::parse(text.strip_suffix('/').unwrap_or(text))
+}
+
 pub async fn create_branch(call: &mut Call) -> HandlerResult {
     call.principal.check_write_any()?;
     let body: CreateBranchRequest = call.read_json(BODY_BYTES_MAX).await?;
-    let parse_directory = |text: &str| FilePath::parse(text.strip_suffix('/').unwrap_or(text));
     let header = ChangeHeader {
         idempotency_key: compute_request_id(call, &body).into(),
         author: call.principal.get_user().into(),
@@ -34,8 +37,11 @@ pub async fn create_branch(call: &mut Call) -> HandlerResult {
         takes_newest: body.takes_newest,
     };
     request.validate()?;
-    register_branch(call, &request.source, &request.destination).await?;
-    let (branch, is_new) = call.service.node.create_branch(request).await?;
+    let (node, registration) =
+        (&call.service.node, register_branch(call, &request.source, &request.destination));
+    let (prepared, ()) =
+        tokio::try_join!(biased; node.prepare_branch(request.clone()), registration)?;
+    let (branch, is_new) = node.create_branch(prepared).await?;
     let reply = CreatedBranchReply { branch: branch.into(), is_new };
     Ok(create_json_response(StatusCode::CREATED, &reply))
 }

@@ -18,6 +18,7 @@ use jiff::Timestamp;
 
 use super::bases::{ResolvedBase, resolve_bases, verify_receipt};
 use super::disclosure::Viewer;
+use super::merges::resolve_merge;
 use super::submit_rules::save_entries;
 use crate::auth::Principal;
 use crate::http::*;
@@ -199,7 +200,7 @@ async fn commit_entry(
         [(entry.path.clone(), query.grant)],
     );
     let directives = parse_directives(call, &header, [(&entry.path, query.release)])?;
-    Ok(match save_entries(call, header, directives, vec![entry], lock_check).await? {
+    Ok(match save_entries(call, (header, None), directives, vec![entry], lock_check).await? {
         Ok(mut saved) => {
             let hash = saved[0].version.entry.content.map(|content| content.hash);
             let mut saved = describe_saved(saved.swap_remove(0));
@@ -313,7 +314,13 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
     let releases = entries.iter().map(|entry| &entry.path).zip(releases);
     let mut directives = parse_directives(call, &header, releases)?;
     directives.predecessors.extend(request.predecessors);
-    let saved = match save_entries(call, header, directives, entries, lock_check).await? {
+    let merge = match &request.merge {
+        Some(merge) => {
+            Some(Box::pin(resolve_merge(call, merge, (&header, &entries))).await?.into())
+        }
+        None => None,
+    };
+    let saved = match save_entries(call, (header, merge), directives, entries, lock_check).await? {
         Ok(saved) => saved,
         Err(refusal) => return Ok(create_error_response(&refusal)),
     };

@@ -10,8 +10,8 @@ use deltastore_delta::Encoding;
 use deltastore_model::api::{BodyFormat, ErrorReply};
 use deltastore_model::limits::{OUTCOME_LOCK_COUNT_MAX, PAGE_ENTRY_COUNT_MAX};
 use deltastore_model::{
-    Change, ChangeHeader, Error, ErrorCode, FilePath, Lock, LogDirectives, PathPrefix, Result,
-    Version,
+    BranchMerge, Change, ChangeHeader, Error, ErrorCode, FilePath, Lock, LogDirectives, PathPrefix,
+    Result, Version,
 };
 use deltastore_store::{LockCheck, LockQuery};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -139,7 +139,7 @@ async fn find_missing_lock(
 /// Saves `entries`, unless a lock or a policy refuses them.
 pub async fn save_entries(
     call: &Call,
-    header: ChangeHeader,
+    (header, merge): (ChangeHeader, Option<Box<BranchMerge>>),
     directives: LogDirectives,
     entries: Vec<EntryRequest>,
     lock_check: LockCheck,
@@ -148,7 +148,8 @@ pub async fn save_entries(
     let (node, policies) = (&call.service.node, &call.access.rule_set.policies);
     let find_restriction = |path: &FilePath| policies.find_force_restriction(&call.principal, path);
     let outcome = if policies.is_empty() {
-        node.save_unless_locked(header, directives, entries, Some(lock_check)).await?
+        node.save_if_accepted((header, merge), directives, entries, Some(lock_check), &|_| Ok(()))
+            .await?
     } else {
         let save = async |entries: Vec<EntryRequest>, lock_check: LockCheck| {
             let missing_lock = find_missing_lock(call, &entries, lock_check.is_forced).await?;
@@ -164,7 +165,7 @@ pub async fn save_entries(
                 }
                 missing_lock.clone().map_or(Ok(()), Err)
             };
-            let (header, directives) = (header.clone(), directives.clone());
+            let (header, directives) = ((header.clone(), merge.clone()), directives.clone());
             Box::pin(node.save_if_accepted(
                 header,
                 directives,

@@ -59,7 +59,8 @@ fn a_site_that_lacks_a_branch_saves_on_its_inherited_version() {
     check_scenario(&[3, 3, 3], async |world| {
         let source = save_file(world, "a1", "depot/main/", &[]).await;
         let _block = world.block_messages(|message| {
-            [CAST_LOG_VOTE, LEARN_LOG, GET_ROOTS, SUBMIT_COMMAND].contains(&message.request_kind)
+            [CAST_LOG_VOTE, CONFIRM_BRANCH, LEARN_LOG, GET_ROOTS, SUBMIT_COMMAND]
+                .contains(&message.request_kind)
                 && (*message.sender.site == *"c") != (*message.receiver.site == *"c")
         });
         let id =
@@ -117,26 +118,49 @@ fn a_save_that_races_a_branch_is_a_second_head_or_refuses_it() {
     assert!(outcomes.contains(&true) && outcomes.contains(&false), "{outcomes:?}");
 }
 
-/// No replica has synced the chosen entry, so after the crash it is undecided everywhere.
+/// The voters learn nothing but what the request itself makes them store.
 #[test]
-fn an_acknowledged_branch_is_never_denied_after_all_nodes_crash() {
+fn an_acknowledged_branch_survives_a_crash_of_all_nodes_and_the_erasure_of_its_site() {
     check_scenario(&[1, 1, 1], async |world| {
         let source = save_file(world, "a1", "depot/main/", &[]).await;
+        // One of these sites has the leader.
+        for site in ["a", "b", "c"] {
+            let (node, destination) = (format!("{site}1"), format!("depot/{site}/"));
+            let _announcements = world.block_messages(|message| message.request_kind == LEARN_LOG);
+            let id = retry_branch(
+                world,
+                &node,
+                &plan_branch(world, "depot/main/", &destination, source.id),
+            )
+            .await;
+            let votes = world.block_messages(|message| message.request_kind == CAST_LOG_VOTE);
+            world.mark_disk_fault();
+            ["a1", "b1", "c1"].iter().for_each(|name| world.get_machine(name).disk.crash());
+            world.get_machine(&node).replace_disk();
+            sleep_ms(5000).await;
+            assert_eq!(list_head_ids(world, &node, &destination).await, [id]);
+            drop(votes);
+            world.wait_until_repaired(site).await;
+            world.mark_disk_fault();
+        }
+    });
+}
+
+#[test]
+fn a_listing_repairs_a_replica_that_lacks_a_branch() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let source = save_file(world, "a1", "depot/main/", &[]).await;
+        let _block = world.block_messages(|message| {
+            [CAST_LOG_VOTE, CONFIRM_BRANCH, LEARN_LOG, SUBMIT_COMMAND]
+                .contains(&message.request_kind)
+                && (*message.sender.name == *"a3") != (*message.receiver.name == *"a3")
+        });
+        let anti_entropy = world.block_messages(|message| message.request_kind == GET_ROOTS);
         let id =
             retry_branch(world, "a1", &plan_branch(world, "depot/main/", "depot/b/", source.id))
                 .await;
-        let block = world.block_messages(|message| message.request_kind == CAST_LOG_VOTE);
-        let machines = ["a1", "b1", "c1"].map(|name| world.get_machine(name));
-        machines.iter().for_each(|machine| machine.disk.crash());
-        sleep_ms(3000).await;
-        for machine in &machines {
-            // The checkers accept an error that is transient.
-            drop(world.read_heads(machine, &parse_path("depot/b/")).await);
-            drop(world.list_files(machine, "depot/").await);
-            drop(world.read_version(machine, id).await);
-        }
-        drop(block);
-        world.wait_until_settled().await;
-        assert_eq!(list_head_ids(world, "a1", "depot/b/").await, [id]);
+        drop(anti_entropy);
+        let checkout = world.list_files(&world.get_machine("a3"), "depot/b/").await.unwrap();
+        assert_eq!(Vec::from_iter(checkout.list_heads().iter().map(|head| head.id)), [id]);
     });
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use deltastore_model::{
-    ChangeId, ChangeNumber, FilePath, LogDigest, NumberQuery, NumberedChange, OperationMark,
-    Partition,
+    BranchMerge, ChangeId, ChangeNumber, FilePath, LogDigest, NumberQuery, NumberedChange,
+    OperationMark, Partition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,7 @@ pub(super) struct LocatedChange {
     last_version_address: u64,
     is_incomplete: bool,
     operation_mark: Option<OperationMark>,
+    merge: Option<Box<BranchMerge>>,
 }
 
 impl Transaction<'_> {
@@ -162,6 +163,9 @@ impl Transaction<'_> {
         let addresses = change.address..change.last_version_address + 1;
         let row = self.append_number(depot, change.id, addresses, time_us);
         self.batch.put_unordered(&change_key, &encode_value(&row.number));
+        if let Some(merge) = &change.merge {
+            self.put_merge(merge, row.number);
+        }
         if change.is_incomplete || change.operation_mark.is_some() {
             let value = change.operation_mark.as_ref().map(encode_value).unwrap_or_default();
             self.batch.put(&keys::create_incomplete_key(depot, row.number), &value);
@@ -211,6 +215,7 @@ impl Tables {
                 address: first.address,
                 last_version_address,
                 is_incomplete,
+                merge: self.require(first.header.parse_merge())?,
                 operation_mark: self.read_operation_mark(&first)?,
             })
         })?;

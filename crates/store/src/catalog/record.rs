@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
-    Change, ChangeHeader, ChangeId, ChangeRecord, Content, ContentHash, CopySource, Entry, FileId,
-    FilePath, IdempotencyKey, LockRequestId, LogDirectives, LogEntry, Origin, Partition, Stamp,
-    StorageKey, VersionId,
+    BranchMerge, Change, ChangeHeader, ChangeId, ChangeRecord, Content, ContentHash, CopySource,
+    Entry, FileId, FilePath, IdempotencyKey, LockRequestId, LogDirectives, LogEntry, Origin,
+    Partition, Stamp, StorageKey, VersionId,
 };
 
 use crate::encoding::{Reader, push_sized_bytes, push_varint};
@@ -350,6 +350,14 @@ impl<'a> StoredHeader<'a> {
         self.predecessor_bytes.as_chunks().0.iter().copied().map(ChangeId).collect()
     }
 
+    /// Returns `None` if the bytes are invalid.
+    pub fn parse_merge(&self) -> Option<Option<Box<BranchMerge>>> {
+        (!self.merge_bytes.is_empty())
+            .then(|| postcard::from_bytes(self.merge_bytes))
+            .transpose()
+            .ok()
+    }
+
     pub fn has_releases(&self) -> bool {
         !self.release_bytes.is_empty()
     }
@@ -372,10 +380,7 @@ impl<'a> StoredHeader<'a> {
             message: self.message.into(),
             authored_time_us: self.authored_time_us,
         };
-        let merge = match self.merge_bytes {
-            [] => None,
-            bytes => Some(postcard::from_bytes(bytes).ok()?),
-        };
+        let merge = self.parse_merge()?;
         let directives = self.to_directives(&entries)?;
         let change = Change::new_with_merge(header, entries, merge).ok()?;
         change.with_directives(directives).ok().filter(|change| change.get_id() == self.id)
