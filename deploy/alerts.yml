@@ -79,6 +79,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Under 20% of the content disks of {{ $labels.instance }} is free. Add a disk or a node."
+      - alert: DeltastoreContentLost
+        expr: deltastore_lost_contents > 0
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: "No site has some contents of {{ $labels.instance }}. `deltastore cluster status` names their paths. Save them again from a backup."
       - alert: DeltastoreDamage
         expr: deltastore_damaged_contents > 0 or increase(deltastore_damage_detections_total[1h]) > 0
         for: 0m

@@ -208,7 +208,10 @@ impl Client {
             Err(Error::Api(error))
                 if matches!(
                     error.code,
-                    ErrorCode::Unavailable | ErrorCode::NotFound | ErrorCode::Purged
+                    ErrorCode::Unavailable
+                        | ErrorCode::NotFound
+                        | ErrorCode::Purged
+                        | ErrorCode::ContentLost
                 ) =>
             {
                 Ok(None)

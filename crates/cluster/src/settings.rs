@@ -42,6 +42,9 @@ pub struct Settings {
     pub recompresses: bool,
     /// The number of contents that one request of an audit compares with another site.
     pub inventory_page_length: usize,
+    /// The missing contents that a node keeps in memory. Only tests change it.
+    #[serde(skip)]
+    pub repair_queue_length: usize,
     /// The contents of a site follow its catalog over the WAN, and start when at most this many
     /// changes remain to be copied: about two seconds of work, in which their transfer speeds up.
     pub overlapped_change_count: u64,
@@ -98,6 +101,7 @@ impl Default for Settings {
             disk_timeout_s: 60,
             recompresses: true,
             inventory_page_length: 16_384,
+            repair_queue_length: 100_000,
             overlapped_change_count: 100_000,
         }
     }

@@ -17,7 +17,7 @@ use crate::depot_log::DepotLog;
 use crate::disks::ContentDisks;
 use crate::purge::{Eraser, UnnamedContents};
 use crate::purged_contents::PurgedContents;
-use crate::repair::{DamageRepair, Follower, Handoff, MissingContents};
+use crate::repair::{DamageRepair, Follower, Handoff, LostContents, MissingContents};
 use crate::replica::Replica;
 use crate::replication::Replicator;
 use crate::rpc::{Health, Outcome, Ping, Request, Rpc, View};
@@ -47,6 +47,7 @@ pub(crate) struct StatusReporter {
     catalog: Arc<Storage<Catalog>>,
     store: Arc<ContentDisks>,
     missing: Arc<MissingContents>,
+    lost: Arc<LostContents>,
     replica: Arc<Replica>,
     audit: Arc<Audit>,
     replicator: Arc<Replicator>,
@@ -108,7 +109,7 @@ impl StatusReporter {
         let scrub_times_us =
             set.disks.iter().map(|disk| disk.last_scrub_time_us.load(Ordering::Relaxed));
         let last_scrub_time_us = scrub_times_us.min().unwrap_or(0);
-        let numbering = self.depot_log.get_status();
+        let (numbering, loss) = (self.depot_log.get_status(), self.lost.get_summary());
         let content_disks = if disks.len() > 1 { &disks[1..] } else { &disks[..] };
         let has_state = |state| content_disks.iter().any(|disk| disk.state == state);
         StatusReply {
@@ -143,6 +144,8 @@ impl StatusReporter {
             damage_detection_count: self.damage.get_detected_count(),
             deferred_rebuild_count: statistics.deferred_rebuild_count,
             missing_count,
+            lost_count: loss.content_count,
+            lost_paths: loss.paths,
             fetched_count: missing.get_fetched_count(),
             fetched_bytes: missing.get_fetched_bytes(),
             handoff_count: self.handoff.get_completed_count(),

@@ -31,6 +31,8 @@ pub enum ErrorCode {
     Purged,
     /// The request names a `ForkId` of a second cluster with the same past.
     Forked,
+    /// Every node has said that it has no copy of the version's content.
+    ContentLost,
 }
 
 impl ErrorCode {
@@ -41,7 +43,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::MultipleHeads | Self::Forked => 409,
-            Self::CursorExpired | Self::Purged => 410,
+            Self::CursorExpired | Self::Purged | Self::ContentLost => 410,
             Self::TooLarge => 413,
             Self::UnknownParent => 422,
             Self::Locked => 423,

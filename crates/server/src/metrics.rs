@@ -98,6 +98,7 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
             "Contents that await their second rebuild",
             status.deferred_rebuild_count,
         ),
+        ("lost_contents", "Contents of versions that no site has", status.lost_count),
         ("missing_contents", "Contents yet to fetch", status.missing_count),
         (
             "replication_lag_seconds",

@@ -2,6 +2,7 @@
 
 from .client import Client
 from .errors import (
+    ContentLostError,
     CursorExpiredError,
     DeltastoreError,
     FileChangedError,
@@ -43,6 +44,7 @@ __all__ = [
     "Change",
     "ChangeEntry",
     "Client",
+    "ContentLostError",
     "CursorExpiredError",
     "DeltastoreError",
     "FileChangedError",

@@ -64,6 +64,12 @@ class PurgedError(DeltastoreError):
     code = "purged"
 
 
+class ContentLostError(DeltastoreError):
+    """No site has the content of the version."""
+
+    code = "content_lost"
+
+
 class ForkedError(DeltastoreError):
     """This user has used a second cluster with the same past; the message names the remedy."""
 

@@ -2,8 +2,8 @@
 
 from random import Random
 
-from cluster import compute_hash
-from operations import MIB, get_reference, open_dev, run_cli, stage_contents
+from cluster import compute_hash, wait_until
+from operations import MIB, create_user, get_reference, open_dev, run_cli, stage_contents
 
 
 async def test_purge_of_a_hash_that_only_a_silent_node_stores_is_unavailable():
@@ -36,3 +36,34 @@ async def test_retry_under_a_full_storage_key_is_accepted_at_a_site_that_lacks_i
         for client, seed in [(first, 2), (second, 3), (second, 2)]:
             assert "receipt" in await stage_content(client, seed), seed
         assert (await stage_content(second, 4))["failure"]["error"] == "too_large"
+
+
+async def test_content_that_no_site_has_is_a_final_error_and_its_path_is_reported():
+    async with open_dev(sites=2) as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/lost", b"content")
+        monitor = await create_user(admin, read=["other"])
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.nodes)
+        for node in cluster.nodes:
+            for path in node.data_directory.glob("content*"):
+                path.unlink()
+        cluster.restart_nodes(cluster.nodes)
+        await cluster.wait_until_ready()
+        await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=1))
+
+        (await admin.read_file("game/lost")).check_error(410, "content_lost")
+        output = cluster.directory / "output"
+        failure = await run_cli(admin, "get", "game/lost", "-o", output, expected_status=1)
+        assert failure["error"] == "content_lost"
+        for client, expected in [(admin, ["game/lost"]), (monitor, [])]:
+            assert (await client.get_status())["lost_paths"] == expected
+            reports = (await client.send_request("GET", "/v1/cluster")).get_json()["nodes"]
+            assert [report["status"]["lost_paths"] for report in reports] == [expected] * 2
+        assert b"deltastore_lost_contents 1" in (await monitor.send_once("GET", "/metrics")).body
+        problems = (await run_cli(admin, "cluster", "status"))["problems"]
+        assert 'path="game/lost" has a lost version' in problems
+
+        await admin.save_file("game/lost", b"content", [version])
+        await admin.check_version(version)
+        await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=0))

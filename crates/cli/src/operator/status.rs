@@ -1,5 +1,6 @@
 //! The text of `deltastore cluster status`.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use deltastore_model::api::{ClusterReply, DiskState, DiskStatus, Readiness, StatusReply};
@@ -167,6 +168,26 @@ fn describe_split(site: &Name) -> String {
     )
 }
 
+/// The owner of a lost content at each site reports it.
+fn list_losses(reply: &ClusterReply) -> Vec<String> {
+    let list_statuses = |site: &Site| {
+        Vec::from_iter(site.nodes.iter().filter_map(|node| reply.find_status(&node.name)))
+    };
+    let sites = reply.layout.sites.iter().filter(|site| site.state != SiteState::Lost);
+    let sites = Vec::from_iter(sites.map(list_statuses));
+    let counts = sites.iter().map(|statuses| statuses.iter().map(|status| status.lost_count).sum());
+    let Some(count @ 1u64..) = counts.max() else { return Vec::new() };
+    let paths = sites.iter().flatten().flat_map(|status| &status.lost_paths);
+    let summary = format!(
+        "no site has {}; save those bytes again from a workspace or from `deltastore backup get`, \
+         or purge them. `deltastore verify` with an admin token lists all their versions",
+        format_count(count as usize, "content")
+    );
+    let paths = BTreeSet::from_iter(paths.map(|path| path.as_str())).into_iter();
+    let lines = paths.map(|path| format!("path={path:?} has a lost version"));
+    [summary].into_iter().chain(lines).collect()
+}
+
 fn describe_leaving_site(reply: &ClusterReply, name: &str) -> String {
     match list_unready_survivors(reply, name).join(", ").as_str() {
         "" => format!("site {name} is being marked lost"),
@@ -185,6 +206,7 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
         .find_map(|node| reply.find_status(&node.name)?.split_site.as_ref());
     let split_site = reply.layout.find_unresolved_split().or(observed_site);
     let mut problems = Vec::from_iter(split_site.map(describe_split));
+    problems.extend(list_losses(reply));
     for site in &reply.layout.sites {
         match site.state {
             SiteState::Lost => {

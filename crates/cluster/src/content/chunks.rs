@@ -91,6 +91,14 @@ impl Request for ReadChunk {
     async fn serve(self, reader: &Arc<ContentReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { name, index, is_verified, .. } = self;
         reader.check_purge(name)?;
+        if let (Selection::Cheapest(expected), Some(base)) = (&self.selection, self.base)
+            && let Some(links) = reader.find_cached_deltas(name, base, expected.as_ref())
+        {
+            let read = move |_: &ContentReader| read_chunk(links, index, is_verified);
+            if let Ok(chunk) = reader.executor.run_job(reader, false, read).await {
+                return Ok(Some(chunk));
+            }
+        }
         if self.fetches_if_absent {
             reader.start_fetch(view, name);
             if let Selection::Cheapest(expected) = &self.selection

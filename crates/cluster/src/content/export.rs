@@ -77,6 +77,25 @@ impl Request for ExportContents {
     }
 }
 
+/// Returns the keys of those contents of which the receiver may have a relative, or a client's delta.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SelectHeldKeys(pub Vec<ContentId>);
+
+impl Request for SelectHeldKeys {
+    type Handler = Exporter;
+    type Reply = Vec<StorageKey>;
+
+    async fn serve(self, exporter: &Arc<Exporter>, _: &Arc<View>) -> Outcome<Self::Reply> {
+        let is_held = |store: &ContentDisks, &id: &ContentId| {
+            Ok(store.get_complete_set()?.disks.iter().any(|disk| disk.may_have_key(id.0))
+                || store.get_cache().get_item::<Encoded>((id, CacheItem::ClientDelta)).is_some())
+        };
+        let ids: Outcome<_> =
+            exporter.executor.filter_in_steps(&exporter.store, self.0, is_held).await;
+        Ok(ids?.into_iter().map(|(key, _)| key).collect())
+    }
+}
+
 /// Encodes a content against the signature of a base that the sender lacks.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ExportForSignature {

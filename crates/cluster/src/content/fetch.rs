@@ -16,19 +16,19 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
-use super::export::{ExportContents, ExportForSignature, ExportItem, Exporter};
+use super::export::{ExportContents, ExportForSignature, ExportItem, Exporter, SelectHeldKeys};
 use super::holder::Holder;
 use super::name::{BULK_BYTES_MIN, ContentId, ContentName};
 use super::payload::{Payload, Payloads, Transfer};
 use super::receiver::{PushReceiver, Pushed};
 use crate::disks::ContentDisks;
-use crate::executor::Executor;
+use crate::executor::{Executor, compute_step_length};
 use crate::rpc::{Failure, Health, Outcome, Peer, Peers, Rpc, View};
 
 /// The number of held contents that are offered as bases when the parent is absent.
 const OFFERED_BASE_COUNT: usize = 8;
 /// The index lookups for one request occupy a worker thread for up to a millisecond.
-const REQUEST_ITEM_COUNT: usize = 256;
+const REQUEST_ITEM_COUNT: usize = 512;
 /// The size from which a signature's extra round trip costs less than a snapshot may.
 const SIGNATURE_CONTENT_BYTES_MIN: u64 = 64 << 10;
 
@@ -104,13 +104,13 @@ pub(crate) struct FetchOptions<'a> {
 /// Fetches contents, and orders the inserts of parents and children.
 #[derive(new)]
 pub(crate) struct Fetcher {
-    executor: Arc<Executor>,
+    pub(super) executor: Arc<Executor>,
     rpc: Arc<Rpc>,
-    store: Arc<ContentDisks>,
+    pub(super) store: Arc<ContentDisks>,
     holder: Arc<Holder>,
-    payloads: Arc<Payloads>,
+    pub(super) payloads: Arc<Payloads>,
     exporter: Arc<Exporter>,
-    push_receiver: Arc<PushReceiver>,
+    pub(super) push_receiver: Arc<PushReceiver>,
     #[new(default)]
     in_flight: InFlightInserts,
 }
@@ -184,15 +184,23 @@ impl Fetcher {
         }
         let view = self.rpc.get_view();
         let mut sources = BTreeMap::<_, Peers>::new();
+        // After several nodes were added, the previous owner is no likely holder, so repair asks all.
+        let mut local_peers = view.get_site_peers(view.get_site());
+        local_peers.retain(|peer| !is_request && !peer.is_self);
+        let mut held_keys = BTreeMap::new();
+        if options.source.is_none() && !local_peers.is_empty() && !names.is_empty() {
+            held_keys = self.find_held_keys(&view, &local_peers, names).await;
+        }
         for name in names {
             sources.entry(name.key).or_insert_with(|| {
                 let mut peers = view.get_peers(options.source);
                 let mut others = view.get_content_sources(name.key, options.is_exhaustive);
                 if !is_request {
-                    // After several nodes were added, the previous owner is no likely holder.
                     others.retain(|peer| peer.is_remote);
-                    let all = view.get_content_sources(name.key, true).into_iter();
-                    others.splice(..0, all.filter(|peer| !peer.is_remote));
+                    let holders = local_peers.iter().filter(|peer| {
+                        held_keys.get(&peer.name).is_none_or(|keys| keys.contains(&name.key))
+                    });
+                    others.splice(..0, holders.cloned());
                 }
                 peers.extend(others.into_iter().filter(|peer| Some(&peer.name) != options.source));
                 peers.retain(|peer| !peer.is_self);
@@ -248,6 +256,22 @@ impl Fetcher {
         outcomes
     }
 
+    /// Returns the keys of `names` that each of `peers` has. It omits a peer that does not answer.
+    async fn find_held_keys(
+        &self,
+        view: &Arc<View>,
+        peers: &Peers,
+        names: &[ContentName],
+    ) -> BTreeMap<Name, BTreeSet<StorageKey>> {
+        let ids = Vec::from_iter(names.iter().map(ContentName::get_id));
+        let mut calls = Vec::new();
+        for peer in peers {
+            let call = self.rpc.call_unless_silent(view, peer, SelectHeldKeys(ids.clone()));
+            calls.push(async { Some((peer.name.clone(), BTreeSet::from_iter(call.await.ok()?))) });
+        }
+        futures::future::join_all(calls).await.into_iter().flatten().collect()
+    }
+
     /// An empty content needs no source, so its loss at every site leaves nothing pending.
     async fn insert_empty_content(&self, name: ContentName) -> Outcome<()> {
         let mut snapshot = Vec::new();
@@ -292,24 +316,50 @@ impl Fetcher {
                     false => self.executor.run_parallel(request).boxed(),
                 });
             }
-            for (item, transfer) in items.into_iter().zip(transfers) {
-                let name = item.name;
-                let outcome = match transfer {
-                    Ok(transfer) => self.insert_transfer(item.name, transfer).await,
-                    Err(Failure::MissingBase) => self
-                        .fetch_by_signature(view, peer, item)
-                        .await
-                        .map_err(convert_unusable_delta),
-                    Err(_) => Err(Failure::Absent),
-                };
-                outcomes.push(match outcome {
-                    Err(Failure::MissingBase) => self.fetch_snapshot(view, peer, name).await,
-                    outcome => outcome,
-                });
+            let replies = Vec::from_iter(items.into_iter().zip(transfers));
+            let mut remaining = &replies[..];
+            while !remaining.is_empty() {
+                for outcome in self.insert_replies(view, peer, remaining).await {
+                    let (item, _) = remaining.split_off_first().expect("an outcome has a reply");
+                    outcomes.push(match outcome {
+                        Err(Failure::MissingBase) => {
+                            self.fetch_snapshot(view, peer, item.name).await
+                        }
+                        outcome => outcome,
+                    });
+                }
             }
             drop(leases);
         }
         outcomes
+    }
+
+    /// Returns the outcomes of one or more of the first `replies`. Small contents share a job, because
+    /// the switch to another thread costs more than the insert of one.
+    async fn insert_replies(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        replies: &[(ExportItem, Outcome<Transfer>)],
+    ) -> Vec<Outcome<()>> {
+        let length = compute_step_length(replies.iter().map(|(item, _)| item.name.content.size));
+        let encodings = replies[..length].iter().map_while(|(item, transfer)| match transfer {
+            Ok(Transfer {
+                base, payload: Payload::Inline(bytes), is_unverified: false, ..
+            }) => Some((item.name, Encoded { base: *base, blob: bytes.clone().into() })),
+            _ => None,
+        });
+        let encodings = Vec::from_iter(encodings);
+        if encodings.len() > 1 {
+            return self.holder.insert_small_encodings(encodings).await;
+        }
+        vec![match replies[0].clone() {
+            (item, Ok(transfer)) => self.insert_transfer(item.name, transfer).await,
+            (item, Err(Failure::MissingBase)) => {
+                self.fetch_by_signature(view, peer, item).await.map_err(convert_unusable_delta)
+            }
+            (_, Err(_)) => Err(Failure::Absent),
+        }]
     }
 
     /// The last resort when an offered base is unusable. It may even depend on the damaged content

@@ -315,14 +315,43 @@ impl Holder {
         + Send
         + 'static,
     ) -> Outcome<()> {
+        let insert = move |holder: &Holder| holder.insert_on_thread(name, encoded, insert);
+        self.executor.run_content_job(self, name.content.size, insert).await
+    }
+
+    /// Like `insert_encoding`, for small contents in one job. Returns the outcomes up to the first
+    /// failure, since a later content may be a delta against that one.
+    pub(super) async fn insert_small_encodings(
+        self: &Arc<Self>,
+        encodings: Vec<(ContentName, Encoded)>,
+    ) -> Vec<Outcome<()>> {
+        let size = encodings.iter().map(|(name, _)| name.content.size).sum();
+        let insert = move |holder: &Holder| {
+            let mut outcomes = Vec::new();
+            for (name, encoded) in encodings {
+                if outcomes.last().is_none_or(Outcome::is_ok) {
+                    let insert = ContentStore::insert_replicated;
+                    outcomes.push(holder.insert_on_thread(name, encoded, insert));
+                }
+            }
+            outcomes
+        };
+        self.executor.run_content_job(self, size, insert).await
+    }
+
+    fn insert_on_thread(
+        &self,
+        name: ContentName,
+        encoded: Encoded,
+        insert: impl Fn(&ContentStore, InsertRequest) -> deltastore_store::Result<Inserted>,
+    ) -> Outcome<()> {
         let request = InsertRequest {
             key: name.key,
             parent: encoded.base.or(name.parent),
             expected_hash: Some(name.content.hash),
             input: ContentInput::Encoded(encoded),
         };
-        let insert = move |holder: &Holder| holder.store.insert_content(request, insert);
-        match self.executor.run_content_job(self, name.content.size, insert).await {
+        match self.store.insert_content(request, insert) {
             // The user's request is valid; the sending node's copy is not.
             Err(Failure::Refused(error)) => Err(Failure::Storage(error.message)),
             outcome => outcome.map(drop),

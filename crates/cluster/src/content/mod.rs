@@ -1,5 +1,6 @@
 //! The replicated content: holders, reads and transfers.
 
+mod cached_deltas;
 mod chunks;
 mod expiry;
 mod export;
@@ -7,6 +8,7 @@ mod fallback;
 mod fetch;
 mod foreign_slots;
 mod holder;
+mod loss;
 mod name;
 mod parts;
 mod payload;
@@ -20,11 +22,14 @@ mod single_encoding;
 pub use chunks::Chunk;
 pub(crate) use chunks::ReadChunk;
 pub(crate) use expiry::ExpiryWorker;
-pub(crate) use export::{ExportContents, ExportForSignature, ExportItem, Exporter, GetSignature};
+pub(crate) use export::{
+    ExportContents, ExportForSignature, ExportItem, Exporter, GetSignature, SelectHeldKeys,
+};
 pub(crate) use fallback::Fallback;
 pub(crate) use fetch::{FetchOptions, Fetcher};
 pub(crate) use foreign_slots::ForeignSlots;
 pub(crate) use holder::{AcknowledgementStart, BaseUse, ConfirmContents, Holder, PreloadBase};
+pub(crate) use loss::SelectAbsent;
 pub(crate) use name::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
 pub(crate) use parts::HashPart;
 pub(crate) use payload::{Payload, PayloadLease, Payloads, ReadPayload, ReleasePayload, Transfer};

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::chunks::Chunk;
 use super::export::GetSignature;
 use super::fallback::Fallback;
+use super::loss::create_loss_error;
 use super::name::ContentName;
 use super::payload::Payloads;
 use crate::disks::ContentDisks;
@@ -23,7 +24,7 @@ use crate::executor::Executor;
 use crate::inspect::VerifyContent;
 use crate::purged_contents::PurgedContents;
 use crate::rpc::{
-    Outcome, Peer, REQUEST_TIMEOUT, Rpc, View, compute_transfer_timeout, retry_until,
+    Failure, Outcome, Peer, REQUEST_TIMEOUT, Rpc, View, compute_transfer_timeout, retry_until,
 };
 
 /// Parts in flight per read, which bounds its memory.
@@ -195,11 +196,23 @@ impl ContentReader {
         work_bytes: u64,
         attempt: impl Fn(Arc<View>, Arc<Peer>) -> F,
     ) -> Outcome<T> {
-        let try_sources = |attempt_index| {
-            let (view, attempt) = (self.rpc.get_view(), &attempt);
+        let attempt = &attempt;
+        let try_sources = |attempt_index| async move {
+            let view = self.rpc.get_view();
             // After slow failures, `retry_until` makes no third attempt.
             let sources = view.get_content_sources(name.key, attempt_index > 0);
-            self.rpc.try_in_order(sources, move |peer| attempt(view.clone(), peer))
+            let outcome =
+                self.rpc.try_in_order(sources, move |peer| attempt(view.clone(), peer)).await;
+            if attempt_index == 1
+                && name.content.size > 0
+                && matches!(outcome, Err(Failure::Absent | Failure::Storage(_)))
+                && Box::pin(self.select_lost(&[name.get_id()]))
+                    .await
+                    .is_ok_and(|ids| ids.len() == 1)
+            {
+                return Err(create_loss_error(name).into());
+            }
+            outcome
         };
         retry_until(
             Instant::now() + REQUEST_TIMEOUT + compute_transfer_timeout(work_bytes),

@@ -29,7 +29,8 @@ use crate::membership::Membership;
 use crate::purge::{Eraser, Purges, UnnamedContents};
 use crate::purged_contents::PurgedContents;
 use crate::repair::{
-    ContentRepair, DamageRepair, DeferredRebuilds, Follower, Handoff, Inventory, MissingContents,
+    ContentRepair, DamageRepair, DeferredRebuilds, Follower, Handoff, Inventory, LostContents,
+    MissingContents,
 };
 use crate::replica::Replica;
 use crate::replication::{LogReplicas, Replicator, VersionCache};
@@ -93,6 +94,7 @@ define_components! {
     purged: PurgedContents;
     foreign_slots: ForeignSlots;
     missing: MissingContents;
+    lost: LostContents;
     {
         // What every other component builds on: calls, stores, readiness and epochs.
         executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
@@ -133,7 +135,8 @@ define_components! {
         // Finding and replacing missing, misplaced and damaged contents.
         repair: ContentRepair = [executor, rpc, store, missing, purged, catalog_reader, holder,
             fetcher];
-        follower: Follower = [executor, rpc, store, missing, audit, replicator, holder];
+        follower: Follower = [executor, rpc, store, missing, audit, replicator, holder],
+            settings.repair_queue_length;
         handoff: Handoff = [executor, rpc, store, foreign_slots, terms, holder, fetcher, follower];
         inventory: Inventory = [executor, rpc, store, missing, holder],
             settings.inventory_page_length;
@@ -156,7 +159,7 @@ define_components! {
         unnamed: UnnamedContents = [executor, rpc, store];
         restorer: Restorer = [executor, rpc, catalog, purged, replicator, holder, payloads, exporter,
             fetcher];
-        reporter: StatusReporter = [rpc, catalog, store, missing, replica, audit, replicator,
+        reporter: StatusReporter = [rpc, catalog, store, missing, lost, replica, audit, replicator,
             depot_log, follower, handoff, damage, coordinator, purged, eraser, unnamed];
         workers: Workers = [executor];
         disk_supervisor: DiskSupervisor = [executor, store, history, disk, settings],

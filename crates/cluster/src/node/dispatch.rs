@@ -18,7 +18,8 @@ use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
 use crate::content::{
     CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature, HashPart,
-    PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
+    PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload, SelectAbsent,
+    SelectHeldKeys,
 };
 use crate::depot_log::{
     ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches, ListLocks,
@@ -26,7 +27,9 @@ use crate::depot_log::{
 };
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
-use crate::repair::{AcceptHandoff, CompareInventory, CompareSlots, GetRebuildStates};
+use crate::repair::{
+    AcceptHandoff, CompareInventory, CompareSlots, GetRebuildStates, IsRebuilding,
+};
 use crate::replica::GetGeneration;
 use crate::replication::{
     CastLogVote, Commit, CompareRanges, FetchChanges, FetchLogEntries, FetchProposal, GetLogState,
@@ -116,6 +119,9 @@ define_request_kinds! {
     46 => GetTerm at terms,
     47 => CompareInventory at inventory,
     48 => CompareSlots at inventory,
+    145 => SelectAbsent at content_reader,
+    146 => IsRebuilding at follower,
+    147 => SelectHeldKeys at exporter,
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
     52 => MeasureLoad at membership,

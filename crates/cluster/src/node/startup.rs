@@ -16,7 +16,8 @@ use crate::membership::MembershipWorker;
 use crate::purge::{ErasureWorker, PurgeLoader, UnnamedWorker};
 use crate::repair::{
     DamageWorker, DeferredRebuildWorker, DuplicateWorker, FETCHER_COUNT, FetchReviewWorker,
-    FollowerWorker, HandoffWorker, Inventory, RecompressionWorker, RepairWorker,
+    FollowerWorker, HandoffWorker, Inventory, LossWorker, RecompressionWorker, RepairWorker,
+    RiskWorker,
 };
 use crate::replication::{AntiEntropyWorker, CatchUpWorker, Replicator};
 use crate::settings::Settings;
@@ -99,6 +100,16 @@ impl Node {
         workers.start_worker(DeferredRebuildWorker::new(
             self.deferred_rebuilds.clone(),
             Duration::from_secs(settings.deferred_rebuild_interval_s.max(1)),
+        ));
+        workers.start_worker(RiskWorker::new(executor.clone(), rpc.clone(), missing.clone()));
+        workers.start_worker(LossWorker::new(
+            rpc.clone(),
+            missing.clone(),
+            self.lost.clone(),
+            self.purged.clone(),
+            holder.clone(),
+            self.catalog_reader.clone(),
+            self.content_reader.clone(),
         ));
         if settings.recompresses {
             workers.start_worker(RecompressionWorker::new(

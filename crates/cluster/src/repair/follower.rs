@@ -8,19 +8,20 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use deltastore_model::{Name, SiteState};
+use deltastore_model::{Name, SiteState, StorageKey};
 use deltastore_scheduler::JobClass;
 use deltastore_store::{ContentReference, LogPosition};
 use derive_new::new;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::missing::{MissingContents, QUEUE_LENGTH_MAX};
+use super::missing::MissingContents;
+use super::risk::Risks;
 use crate::audit::{Audit, PassKind};
 use crate::content::{ContentName, Holder};
 use crate::disks::{ContentDisks, DiskSet};
 use crate::executor::{Executor, PollTimer};
-use crate::replication::{Replicator, ScanContents};
+use crate::replication::{Replicator, ScanContents, ScannedContents};
 use crate::rpc::{
     EpochObserver, Failure, Health, Outcome, Peer, Peers, Rpc, View, decode_value, encode_value,
 };
@@ -30,6 +31,8 @@ const METADATA_NAME: &str = "follower";
 const CYCLE_INTERVAL: Duration = Duration::from_millis(600);
 /// Keeps an idle node of a large site cheap.
 const POLL_INTERVAL_MIN: Duration = Duration::from_millis(200);
+/// The contents that a `LookAhead` may add to a full queue.
+const LOOK_AHEAD_LENGTH: usize = 100_000;
 const STORE_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -39,8 +42,16 @@ struct Cursors {
     positions: BTreeMap<Name, LogPosition>,
 }
 
+/// A scan beyond the cursors while the queue is full, for the contents that `risks` puts first.
+struct LookAhead {
+    risks: Arc<Risks>,
+    /// The logs that it has yet to read to their ends.
+    positions: BTreeMap<Name, Option<LogPosition>>,
+}
+
 struct Progress {
     cursors: Cursors,
+    look_ahead: Option<LookAhead>,
     incarnation: u64,
     is_stored: bool,
     store_time: tokio::time::Instant,
@@ -56,6 +67,7 @@ fn get_catalog_peers(view: &View) -> Peers {
 
 /// Owns the positions of this node in the logs of the local replicas.
 #[derive(new)]
+#[allow(clippy::too_many_arguments)]
 pub(crate) struct Follower {
     executor: Arc<Executor>,
     rpc: Arc<Rpc>,
@@ -64,6 +76,8 @@ pub(crate) struct Follower {
     audit: Arc<Audit>,
     replicator: Arc<Replicator>,
     holder: Arc<Holder>,
+    /// The length of the queue at which the cursors wait.
+    queue_length_max: usize,
     /// The placement digest of the cursors on disk.
     #[new(default)]
     stored_digest: Mutex<Option<u64>>,
@@ -90,6 +104,10 @@ impl Follower {
         *self.scanned_digest.lock() != Some(view.compute_placement_digest())
     }
 
+    pub(super) fn is_rebuilding(&self, view: &View) -> bool {
+        self.store.needs_recovery() || self.is_behind(view) || self.missing.has_backlog()
+    }
+
     fn load_progress(&self) -> Progress {
         let incarnation = self.holder.get_incarnation();
         let stored = self.store.get_set().get_shared_metadata(METADATA_NAME);
@@ -98,6 +116,7 @@ impl Follower {
         *self.stored_digest.lock() = None;
         Progress {
             cursors,
+            look_ahead: None,
             incarnation,
             is_stored: false,
             store_time: tokio::time::Instant::now(),
@@ -117,6 +136,7 @@ impl Follower {
             || progress.cursors.placement_digest != digest
         {
             progress.cursors = Cursors { placement_digest: digest, positions: BTreeMap::new() };
+            progress.look_ahead = None;
             *self.stored_digest.lock() = None;
         }
         if !self.permits_drops(view) {
@@ -164,26 +184,13 @@ impl Follower {
         progress: &mut Progress,
     ) -> Outcome<()> {
         loop {
-            while self.missing.get_length() >= QUEUE_LENGTH_MAX {
-                self.executor.sleep_with_jitter(POLL_INTERVAL_MIN).await;
+            while self.missing.get_length() >= self.queue_length_max {
+                if self.look_ahead(view, progress).await.is_none() {
+                    self.executor.sleep_with_jitter(POLL_INTERVAL_MIN).await;
+                }
             }
             let after = progress.cursors.positions.get(&peer.name).copied();
-            let request = ScanContents { owner: self.rpc.name.clone(), after };
-            let scanned = self.rpc.call_peer(view, peer, request).await?;
-            scanned
-                .generation
-                .inspect(|&generation| self.replicator.record_generation(peer, generation));
-            let is_missing = |follower: &Follower, reference: &ContentReference| {
-                Outcome::Ok(!follower.holder.has_content((reference.key, reference.content.hash)))
-            };
-            for reference in
-                self.executor.filter_in_steps(self, scanned.references, is_missing).await?
-            {
-                let name =
-                    ContentName { key: reference.key, content: reference.content, parent: None };
-                let parent = reference.first_parent.map(|id| (reference.partition, id));
-                self.missing.add_content(name, parent);
-            }
+            let scanned = self.queue_page(view, peer, after, |_| true).await?;
             if after.is_none_or(|after| after.sequence != scanned.position.sequence) {
                 progress.is_stored = false;
                 progress.timer.record_change();
@@ -193,6 +200,53 @@ impl Follower {
                 return Ok(());
             }
         }
+    }
+
+    /// Queues the missing contents of the page of the log of `peer` that follows `after`.
+    async fn queue_page(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        after: Option<LogPosition>,
+        is_selected: impl Fn(StorageKey) -> bool,
+    ) -> Outcome<ScannedContents> {
+        let request = ScanContents { owner: self.rpc.name.clone(), after };
+        let mut scanned = self.rpc.call_peer(view, peer, request).await?;
+        if let Some(generation) = scanned.generation {
+            self.replicator.record_generation(peer, generation);
+        }
+        let mut references = std::mem::take(&mut scanned.references);
+        references.retain(|reference| is_selected(reference.key));
+        let is_missing = |follower: &Follower, reference: &ContentReference| {
+            Outcome::Ok(!follower.holder.has_content((reference.key, reference.content.hash)))
+        };
+        for reference in self.executor.filter_in_steps(self, references, is_missing).await? {
+            let name = ContentName { key: reference.key, content: reference.content, parent: None };
+            let parent = reference.first_parent.map(|id| (reference.partition, id));
+            self.missing.add_content(name, parent);
+        }
+        Ok(scanned)
+    }
+
+    /// Reads one page for the `LookAhead` of the current risks, or else returns `None`.
+    async fn look_ahead(self: &Arc<Self>, view: &Arc<View>, progress: &mut Progress) -> Option<()> {
+        let has_space = self.missing.get_length() < self.queue_length_max + LOOK_AHEAD_LENGTH;
+        let risks = self.missing.get_risks().filter(|_| has_space)?;
+        progress.look_ahead.take_if(|scan| !Arc::ptr_eq(&scan.risks, &risks));
+        let LookAhead { risks, positions } = progress.look_ahead.get_or_insert_with(|| {
+            let names = get_catalog_peers(view).into_iter().map(|peer| peer.name.clone());
+            let get_position = |name: &Name| progress.cursors.positions.get(name).copied();
+            let positions = names.map(|name| (name.clone(), get_position(&name))).collect();
+            LookAhead { risks, positions }
+        });
+        let peer = view.get_peers(positions.keys()).into_iter().find(|peer| !peer.is_silent())?;
+        let is_at_risk = |key| risks.get_level(key) > 0;
+        let scanned = self.queue_page(view, &peer, positions[&peer.name], is_at_risk).await.ok()?;
+        match scanned.is_complete {
+            true => positions.remove(&peer.name),
+            false => positions.insert(peer.name.clone(), Some(scanned.position)),
+        };
+        Some(())
     }
 
     async fn store_progress(self: &Arc<Self>, progress: &mut Progress) -> Outcome<()> {

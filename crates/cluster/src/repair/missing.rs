@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use super::risk::Risks;
 use crate::catalog::CatalogReader;
 use crate::content::{ContentId, ContentName, FetchOptions, Fetcher, Holder};
 use crate::disks::ContentDisks;
@@ -26,9 +27,13 @@ use crate::worker::{Worker, WorkerState};
 const SHARD_COUNT: usize = 64;
 /// The batches in progress. Each is of the costliest shard: a long history that started late would
 /// end alone, with the link nearly idle.
-pub(crate) const FETCHER_COUNT: usize = 12;
-/// The length at which the follower stops adding to the queue.
-pub(super) const QUEUE_LENGTH_MAX: usize = 100_000;
+const BATCH_COUNT_MAX: usize = 12;
+/// The batches in progress if the further ones are of many tiny contents, which do not fill a link.
+pub(crate) const FETCHER_COUNT: usize = 32;
+const TINY_CONTENT_BYTES: u64 = 4 << 10;
+const TINY_CONTENT_COUNT_MIN: u64 = 256;
+/// A queue with an older item is more than the contents of saves in progress.
+const BACKLOG_AGE: Duration = Duration::from_secs(1);
 /// The cost of a content is its size plus this, so a batch has at most 1,024 of them.
 const CONTENT_COST_BYTES: u64 = 64 << 10;
 const BATCH_COST_BYTES: u64 = 64 << 20;
@@ -75,6 +80,7 @@ struct Queue {
     shards: BTreeMap<usize, Shard>,
     ids: BTreeSet<ContentId>,
     next_number: u64,
+    risks: Option<Arc<Risks>>,
 }
 
 fn get_shard_index(key: StorageKey) -> usize {
@@ -146,6 +152,19 @@ impl MissingContents {
         self.queue.lock().ids.range(ids).next().is_some()
     }
 
+    /// Returns whether the order of the queue matters.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.get_length() > BATCH_COUNT_MAX && self.get_oldest_age() >= BACKLOG_AGE
+    }
+
+    pub(super) fn get_risks(&self) -> Option<Arc<Risks>> {
+        self.queue.lock().risks.clone()
+    }
+
+    pub(super) fn set_risks(&self, risks: Option<Arc<Risks>>) {
+        self.queue.lock().risks = risks;
+    }
+
     pub fn get_fetched_count(&self) -> u64 {
         self.fetched_count.load(Ordering::Relaxed)
     }
@@ -171,14 +190,23 @@ impl MissingContents {
 }
 
 impl Shard {
-    fn select_batch(&mut self, now: Instant) -> Batch {
+    fn has_many_tiny_contents(&self) -> bool {
+        let count = self.items.len() as u64;
+        count >= TINY_CONTENT_COUNT_MIN
+            && self.cost_bytes <= count * (CONTENT_COST_BYTES + TINY_CONTENT_BYTES)
+    }
+
+    fn select_batch(&mut self, now: Instant, is_selected: impl Fn(StorageKey) -> bool) -> Batch {
         let mut cost_bytes = 0;
         let fits = |(_, item): &(&u64, &Item)| {
             let is_below_target = cost_bytes < BATCH_COST_BYTES;
             cost_bytes += item.compute_cost();
             is_below_target
         };
-        let due_items = self.items.iter().filter(|(_, item)| item.due_time <= now);
+        let due_items = self
+            .items
+            .iter()
+            .filter(|(_, item)| item.due_time <= now && is_selected(item.name.key));
         let batch: Batch =
             due_items.take_while(fits).map(|(number, item)| (*number, item.clone())).collect();
         if batch.is_empty() {
@@ -189,17 +217,25 @@ impl Shard {
 }
 
 impl Queue {
-    /// Returns the index and the next batch of the costliest shard that has due items and no batch
-    /// in progress.
+    /// Returns a batch of the due items of the highest risk, and the index of its shard: the costliest
+    /// that has such items and no batch in progress.
     fn begin_batch(&mut self) -> Option<(usize, Batch)> {
         let now = Instant::now();
         let mut shards: Vec<_> = self.shards.iter_mut().collect();
-        shards.retain(|(_, shard)| !shard.is_fetching && shard.due_time <= Some(now));
+        let batch_count = shards.iter().filter(|(_, shard)| shard.is_fetching).count();
+        shards.retain(|(_, shard)| {
+            (!shard.is_fetching && shard.due_time <= Some(now))
+                && (batch_count < BATCH_COUNT_MAX || shard.has_many_tiny_contents())
+        });
         shards.sort_by_key(|(_, shard)| std::cmp::Reverse(shard.cost_bytes));
-        shards.into_iter().find_map(|(&index, shard)| {
-            let batch = shard.select_batch(now);
-            shard.is_fetching = !batch.is_empty();
-            shard.is_fetching.then_some((index, batch))
+        let risks = self.risks.as_deref();
+        (0..=risks.map_or(0, |risks| risks.level_max)).rev().find_map(|level| {
+            let is_selected = |key| risks.is_none_or(|risks| risks.get_level(key) >= level);
+            shards.iter_mut().find_map(|(index, shard)| {
+                let batch = shard.select_batch(now, is_selected);
+                shard.is_fetching = !batch.is_empty();
+                shard.is_fetching.then_some((**index, batch))
+            })
         })
     }
 
@@ -329,6 +365,7 @@ impl ContentRepair {
                 self.store.access_content((key, hash), |store| store.get_stored_base(key, hash));
             ContentName { parent: base.ok().flatten().or(parent), ..item.name }
         };
+        let mut names = Vec::from_iter(needed.iter().map(add_parent));
         // The descendants of a content that a save is delivering would cross the WAN as snapshots.
         let batch_ids = BTreeSet::from_iter(needed.iter().map(|(_, item)| item.name.get_id()));
         let is_delivered = |id| !batch_ids.contains(&id) && self.fetcher.is_in_flight(id);
@@ -336,13 +373,12 @@ impl ContentRepair {
             !name.is_throttled()
                 && name.parent.is_some_and(|parent| is_delivered((name.key, parent)))
         };
-        let deferred_keys = BTreeSet::from_iter(
-            needed.iter().map(add_parent).filter(awaits_parent).map(|name| name.key),
-        );
+        let deferred_keys =
+            BTreeSet::from_iter(names.iter().copied().filter(awaits_parent).map(|name| name.key));
         let deferred = needed.extract_if(.., |(_, item)| deferred_keys.contains(&item.name.key));
         results.extend(deferred.map(|(number, _)| (number, false)));
         guards.retain(|guard| !deferred_keys.contains(&guard.get_key()));
-        let names: Vec<_> = needed.iter().map(add_parent).collect();
+        names.retain(|name| !deferred_keys.contains(&name.key));
         let is_exhaustive = needed.iter().any(|(_, item)| item.failure_count > 0);
         let options = FetchOptions { source: None, is_exhaustive, accepts_own_copy: true };
         for ((number, item), outcome) in

@@ -25,6 +25,6 @@ pub(crate) use log_replicas::LogReplicas;
 pub(crate) use log_transfer::{FetchLogEntries, LearnLog};
 pub(crate) use log_votes::{CastLogVote, GetLogState, LogState};
 pub(crate) use reconcile::{ALL_TIMES_US, CompareRanges, GetRoots};
-pub(crate) use scan::ScanContents;
+pub(crate) use scan::{ScanContents, ScannedContents};
 pub(crate) use state::{Replicator, SHORT_ENTRY_COUNT};
 pub(crate) use version_cache::VersionCache;

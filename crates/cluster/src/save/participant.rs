@@ -266,6 +266,7 @@ impl Request for Replicate {
             && !is_snapshot
             && Box::pin(participant.fallback.needs_remote_snapshot(view, self.name)).await
         {
+            Box::pin(participant.fetcher.cache_delta(self.name, self.transfer)).await;
             return Err(Failure::OwnerDown);
         }
         let source = self.source.as_ref().map(|receipt| &receipt.node);

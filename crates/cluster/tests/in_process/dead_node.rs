@@ -158,6 +158,36 @@ async fn syncs_share_one_delta_from_another_site() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn sync_of_edits_from_another_site_needs_no_request_to_it() {
+    let mut scenario = Scenario::start(&["a", "b", "c"]).await;
+    let (origin, mut versions) =
+        (scenario.fixture.get_node("b1"), std::mem::take(&mut scenario.versions));
+    let sync = async {
+        for edit_count in [2, 3] {
+            let (parents, content) = (&versions[edit_count - 1..], create_content(edit_count));
+            let version = save_content(&origin, &scenario.path, parents, content.into()).await;
+            versions.push(version.unwrap());
+        }
+        scenario.take_wan_percent().await;
+        // The fallback holder has neither the first version nor the delta from it.
+        for (base_index, is_local) in [(2, true), (1, true), (0, false)] {
+            let base = Some(&versions[base_index]);
+            let chunk = scenario.nodes[1].read_chunk(&versions[3], base, None, 0).await.unwrap();
+            assert_eq!(scenario.fixture.wan_bytes.lock().remove(&READ_CHUNK).is_none(), is_local);
+            let mut bytes = chunk.bytes;
+            let open =
+                |&length| Encoding::open(Arc::new(bytes.split_to(length as usize))).map(Arc::new);
+            let links =
+                std::result::Result::from_iter(chunk.representation.lengths.iter().map(open));
+            let chain = Chain::new(links.unwrap(), Some(Arc::new(create_content(base_index))));
+            assert_eq!(compute_hash(&chain.unwrap()).unwrap(), blake3::hash(&create_content(3)));
+        }
+    };
+    scenario.run_without_owner(sync).await;
+    scenario.check_return(&versions[3]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn save_at_another_site_sends_a_snapshot_only_if_it_needs_this_site() {
     for (site_names, expected_percent) in [(&["a", "b", "c"][..], 0..50), (&["a", "b"], 95..130)] {
         let scenario = Scenario::start(site_names).await;

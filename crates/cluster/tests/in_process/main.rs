@@ -10,6 +10,7 @@ mod fixture;
 mod hung_disk;
 mod listings;
 mod locks;
+mod losses;
 mod placement;
 mod rebuild;
 mod stored_chunks;

@@ -81,6 +81,12 @@ pub struct StatusReply {
     pub deferred_rebuild_count: u64,
     /// The contents that this node should hold and has yet to fetch.
     pub missing_count: u64,
+    /// The contents of versions that this node should hold, and that no site has.
+    #[serde(default)]
+    pub lost_count: u64,
+    /// Of the first 100 paths of those versions, the ones that the token may read.
+    #[serde(default)]
+    pub lost_paths: Vec<crate::FilePath>,
     pub fetched_count: u64,
     pub fetched_bytes: u64,
     /// The contents that this node has handed to their owners.

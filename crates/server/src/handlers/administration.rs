@@ -26,6 +26,11 @@ pub fn describe_node(service: &Service) -> StatusReply {
     status
 }
 
+fn hide_unreadable_paths(call: &Call, mut status: StatusReply) -> StatusReply {
+    status.lost_paths.retain(|path| call.principal.can_read(path));
+    status
+}
+
 pub async fn get_status(call: &mut Call) -> HandlerResult {
     call.principal.check_status()?;
     reply_json(&describe_node(&call.service))
@@ -56,7 +61,7 @@ pub async fn get_cluster_status(call: &mut Call) -> HandlerResult {
     let reports = node.get_cluster_status().await.into_iter().map(|(name, result)| NodeReport {
         name,
         failure: result.as_ref().err().map(|error| error.clone().into()),
-        status: result.ok(),
+        status: result.ok().map(|status| hide_unreadable_paths(call, status)),
     });
     let nodes = reports.collect();
     reply_json(&ClusterReply { layout: (*node.get_layout()).clone(), nodes })

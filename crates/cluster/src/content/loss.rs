@@ -1,0 +1,90 @@
+//! Deciding that a content is lost: every node of every site that is not marked lost says that it
+//! has no copy. The decision is not stored, since a save of the same bytes or a returning disk ends it.
+
+use std::sync::Arc;
+
+use deltastore_model::api::DiskState;
+use deltastore_model::{Error, ErrorCode};
+use deltastore_store::ContentStore;
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+
+use super::name::{ContentId, ContentName};
+use super::read::ContentReader;
+use crate::rpc::{Failure, Outcome, Request, View};
+
+/// The contents of one request.
+const CHECKED_COUNT_MAX: usize = 1024;
+
+/// Returns those of the contents of which the receiver has no copy that is intact or may be repaired.
+/// It fails while a disk is out of service, which may have one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SelectAbsent(Vec<ContentId>);
+
+impl Request for SelectAbsent {
+    type Handler = ContentReader;
+    type Reply = Vec<ContentId>;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, reader: &Arc<ContentReader>, _: &Arc<View>) -> Outcome<Self::Reply> {
+        let select = move |reader: &ContentReader| {
+            reader.check_complete()?;
+            let (set, mut absent_ids) = (reader.store.get_set(), Vec::new());
+            for id @ (key, hash) in self.0 {
+                // The repair of a damaged base may repair the content too.
+                let may_have = |store: &ContentStore| {
+                    Ok(store.has_record(key, hash)?
+                        && (!store.is_damage_dismissed(key, hash)
+                            || store.find_damaged_base(key, hash)?.is_some()))
+                };
+                if !set.access_all(may_have)?.contains(&true) && !reader.purged.contains(id) {
+                    absent_ids.push(id);
+                }
+            }
+            reader.check_complete().map(|()| absent_ids)
+        };
+        reader.executor.run_job(reader, false, select).await
+    }
+}
+
+pub(super) fn create_loss_error(name: ContentName) -> Error {
+    ErrorCode::ContentLost.with_message(format!(
+        "the content hash={} is lost at every site; use another version, or save these bytes again \
+         from a workspace or from `deltastore backup get`",
+        name.content.hash
+    ))
+}
+
+impl ContentReader {
+    /// Fails if a content that this node stores, or is about to be given, may seem absent.
+    fn check_complete(&self) -> Outcome<()> {
+        let disks = self.store.list_statuses();
+        let is_complete = !self.store.needs_recovery()
+            && !self.rpc.history.is_restoring()
+            && !self.rpc.history.is_abandoned()
+            && disks.iter().all(|disk| matches!(disk.state, DiskState::Online | DiskState::Full));
+        if is_complete { Ok(()) } else { Err(Failure::NotReady) }
+    }
+
+    /// Returns those of `ids` that are lost. Fails unless every node has answered.
+    pub(crate) async fn select_lost(&self, ids: &[ContentId]) -> Outcome<Vec<ContentId>> {
+        let (view, mut lost_ids) = (&self.rpc.get_view(), Vec::new());
+        for ids in ids.chunks(CHECKED_COUNT_MAX) {
+            let mut ids = ids.to_vec();
+            // A handoff drops a content only once its owner has it, so the second round misses none.
+            for _ in 0..2 {
+                if ids.is_empty() {
+                    break;
+                }
+                let peers = view.get_source_sites().flat_map(|site| view.get_site_peers(site));
+                let ask = |peer| self.rpc.call_peer(view, &peer, SelectAbsent(ids.clone()));
+                for mut absent_ids in try_join_all(Vec::from_iter(peers.map(ask))).await? {
+                    absent_ids.sort_unstable();
+                    ids.retain(|id| absent_ids.binary_search(id).is_ok());
+                }
+            }
+            lost_ids.extend(ids);
+        }
+        self.rpc.check_epoch(view).map(|()| lost_ids)
+    }
+}
