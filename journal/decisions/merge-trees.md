@@ -2,7 +2,7 @@
 
 `sync`, `undo`, `cherry-pick`, `restore` and `resolve` each reconstruct renames from hashes and paths, each in its own way, and 58 of 355 bug entries
 mention a rename. Versions now have a `file_id`, so one pure function can decide for all of them: `merge_trees(base, ours, theirs)` in
-`crates/workspace/src/plan`. **No command calls it yet.** The mappings below are a plan, reasoned and not built.
+`crates/workspace/src/plan`. `undo`, `cherry-pick` and `restore` run on it. `sync`, `revert` and `resolve` do not; [Commands](#commands) says why.
 
 ## The model
 
@@ -59,39 +59,48 @@ That is far from the memory's limit. It was not profiled; the likely costs are t
 
 ## Commands
 
-First, `FileState` must record its base's `file_id`, an unsaved `mv` must carry it, and a new file needs a provisional one. A state of 0.3.1 has none, so it fetches them for
-the files that differ. The model's cluster must return ids by the server's rule. Without that, an adapter would have to keep the inference that this function replaces.
-Then one function turns the difference between `ours` and a `MergedTree` into a `Plan`, and applies `Constraints`. The executor orders the renames.
+A command pairs the differing files of two saved trees (`pair_files`), finds the working file of each, and calls `merge_into_workspace`. That loads the files at, above and below each
+new path, merges, fetches the texts, applies the policy, and writes each path once. `plan_merge` is the same without the writes, for a dry run.
 
-| command | base | ours | theirs | on a conflict |
+| command | base | ours | theirs | state |
 |---|---|---|---|---|
-| `cherry-pick` | the change's first parents | working files | its versions | `PickPolicy`: markers or refusal, ours, theirs |
+| `cherry-pick` | the change's first parents | working files | its versions | built, with `overrides_renames` |
 | `undo` | its versions | working files | its first parents; for a merge, the text with the dropped edits | the same |
-| `restore`, `revert` | the selected working files | those, and the files in the way | the named versions, or the recorded bases | only `PathConflict` can occur: refuse |
-| `sync` | recorded bases | working files | heads, or the pinned tree | keep ours and its base, and report it; also for an unsaved edit that would merge |
-| `resolve` | the heads' common ancestor | working file | each other head in turn | markers, `--take`, or status 3 |
-| `switch` | recorded bases | the same, as it refuses unsaved work | the other prefix | only untracked files in the way: refuse |
-| `merge` | the source at the last recorded merge or the branch point | working files | the source now | as `resolve` |
-| `unshelve` | the shelf's parents | working files | the shelf | as `cherry-pick` |
+| `restore` | the selected working files | those, and the files in the way | the named versions | built, with `is_replacement` |
+| `merge` | the source at the last merge or the branch point | working files | the source now | not built; the default options, under which two renames conflict |
+| `unshelve` | the shelf's parents | working files | the shelf | not built; as `cherry-pick` |
+| `switch` | | | | not built; it gives files other parents, so it is a `sync` to another prefix |
 
-Begin with `cherry-pick` and `undo`: ids replace `combine_renames`, `plan/pick/chains.rs`, `is_unrelated`, `follow_renames` and `list_respelled_paths`. Mind these:
+### What the plan had wrong
 
-- A tree has one entry for each id, so a file with several heads or two concurrent names stays out of `theirs` in `sync`.
-- If `sync` keeps a file at its old path, it must also keep each rename into that path. The merge does not know of that choice.
-- The manual says that `undo` follows a copy that was an unsaved rename. That needs `save` to send `origin`.
-- A file that was deleted and restored gets a new id until `save` sends `origin`. The ancestor for `resolve` must pass through deletions.
-- Branches that were stored as copies are matched by relative path, before the merge.
+| the plan | what we found |
+|---|---|
+| The trees are keyed by file id. | A workspace can have one id at two paths: two renames that were both kept, or two branches below its prefix. A branch that was stored as copies has other ids than its source. So ids pair the files first, and the trees are keyed by the index of the pair. |
+| A state of 0.3.1 fetches its ids. | Nothing needs to. A known id only saves reading the file's log, and each sync or save fills it in. |
+| A file is found by its id in the state. | That needs an index with a random key for each file. The log of the old path leads to the new one, and the state maps the unsaved renames. |
+| Two renames of a file conflict. | In `undo` of a rename, the user asks for that path whatever the file is called now, and the tests say so. Rewriting `base` to our path would have respelled directories, hence an option. |
+| `sync` is a merge. | It never combines two changes: a path advances or stays. Heads are by path, a file with several is outside any tree, and a merge by id cannot stream a clone in the order of its paths. It would also add 3 to 5 s for a million files. Reasoned, not built. |
+| `revert` is a merge. | It writes recorded bases at their own paths. Its code is in which unsaved files it may drop. |
+| `resolve` is a fold of merges. | Its heads have one path, so the merge would add only the mode and the case. Its code is in what history says of a working file that equals a head or a parent, which three values cannot show. Reasoned, not built. |
+| Ids end all inference. | In histories without origins the model gave one file two ids in 2 of about 210 seeds, both with `resolve --into`. A rename beside a new file at its old path is a copy and an edit there. So `find_continuing_copy`, `may_be_reused`, the match by hash after a deletion, and the search through the histories of copied branches stay. |
+| The crate shrinks to 14,000 lines. | It did not shrink. The inference that ids replace was about 700 lines, and the merge's adapter, the origins and the migration are more. |
+
+### Origins
+
+`plan/origins.rs` chooses each entry's origin alone, and then finds the renames of each change. The server refuses a wrong origin, and would refuse every retry, so an entry gets none where none is certain to fit:
+a change of case, or a version of a former path if either id is unknown. `cp a b; restore a` is a copy and a restore; by inference it was a rename of `a`.
+A file that `undo` brings back at a path which another leaves is a `copy` with a new id, because the server does not take `restore` for the end of a file.
+
+Two seeds in seven of the model begin with 40 steps whose origins the cluster drops. The other seeds that only rename and merge check that each file keeps one id.
 
 ## Persistent settings
 
-| settings | become |
+| settings | now |
 |---|---|
-| `COPY_SOURCES`, `HAS_UNRECORDED_COPIES` | a working file's id and origin: a rename keeps the id, and a copy has a new one |
-| `CONFLICT_MARKERS`, `MERGE_SOURCES`, `SHOWN_FILES`, `REPLACED_HEAD`, `CONCURRENT_DELETIONS`, `UNREPORTED_KEYS` | one record for each conflicted id: its `MergedFile`, the heads shown, and the hash of the text written |
-| `PENDING_WRITES`, `PENDING_RENAMES`, `PENDING_TRANSFER`, `PENDING_SAVE`, `PENDING_GRANTS`, `PENDING_PREDECESSORS`, `PENDING_LOCK`, `UNCONFIRMED_LOCKS`, `OPERATIONS` | one write-ahead operation record |
-| `PENDING_CHECKS` | part of that record, until the server reports one id at two paths |
-| `ALIASES`, `OBSOLETE_DIRECTORIES` | stay, in the snapshot of the disk, so that `ours` has only the renames that the user made |
-| `INCLUDED`, `SYNCED_PATHS`, `PINS`, `CHECKPOINT`, `NUMBERING` | stay: they select `theirs` |
-| `SENTINELS`, `HAS_COMPLETE_SENTINELS`, `RETAINED_FILES`, `LOST_EDIT_PARENTS` | stay: they correct `base` after a cluster's restore |
-| `PROTECTED_PATHS`, `RETAINED_IGNORE_FILES`, `PINNED_IGNORE_FILES`, `INHERITED_PATTERNS`, `UNSYNCED_PATTERNS`, `APPLIED_PATTERNS` | stay: they decide what is in `ours`, and what is lockable |
-| `PREFIX`, `ROOT`, `WORKSPACE_ID`, `LOCK_HOLDER`, `HAS_UNKNOWN_HOLDER`, `LOCKS` | stay; `switch` changes `PREFIX` in its operation record |
+| `COPY_SOURCES`, `HAS_UNRECORDED_COPIES` | `Source::relation` in the file's state |
+| `CONFLICT_MARKERS`, `MERGE_SOURCES`, `SHOWN_FILES`, `UNREPORTED_KEYS` | `FileState::conflict`, and the flag `HAS_MERGED`. A write's target state carries its merge, so the record of pending writes makes both durable at once. That deleted the flag `is_written`, and the passes that corrected these maps in the executor, its recovery, `save` and `revert` |
+| `PENDING_GRANTS`, `PENDING_PREDECESSORS`, the mark in `OPERATIONS` | fields of `PENDING_SAVE` |
+| `PENDING_RENAMES` | a field of `PENDING_WRITES` |
+
+One record for all pending work was the plan. But a save or a lock request with an unknown outcome stays pending while later commands write files, so the record would have three independent parts,
+and each `sync` would rewrite a pending save of up to 100,000 entries. `PENDING_TRANSFER`, `REPLACED_HEAD`, `PENDING_CHECKS` and `CONCURRENT_DELETIONS` outlive the states of their files, and stay too.

@@ -117,3 +117,52 @@ def test_unsaved_undo_of_the_release_is_no_stale_edit(release, current, tmp_path
     release.kill_nodes()
     current.start_nodes()
     assert len(current.run_command("save", "-m", "undo", cwd="bob")["files"]) == 1
+
+
+def remove_last_update(state_path):
+    """Drops the last frame of a state of format 4, as a kill before that update would."""
+    state, offsets = state_path.read_bytes(), [8]
+    while offsets[-1] < len(state):
+        offsets.append(offsets[-1] + 16 + int.from_bytes(state[offsets[-1] :][:4], "little"))
+    state_path.write_bytes(state[: offsets[-2]])
+
+
+def test_pending_save_of_the_release_is_repeated_without_a_duplicate(release, current, tmp_path):
+    release.run_command("clone", "game", "ann")
+    for name in ("edited", "old"):
+        (tmp_path / "ann" / name).write_text(name)
+    release.run_command("save", "-m", "add", cwd="ann")
+    release.run_command("mv", "old", "new", cwd="ann")
+    (tmp_path / "ann/edited").write_text("second")
+    saved_files = release.run_command("save", "-m", "pending", cwd="ann")["files"]
+    while b"\0pending_save" in (state_path := tmp_path / "ann/.deltastore/state").read_bytes():
+        remove_last_update(state_path)
+        state = state_path.read_bytes()
+        if release.run_command("status", cwd="ann").get("pending_save") == "pending":
+            break
+        state_path.write_bytes(state)
+    release.kill_nodes()
+    current.start_nodes()
+    assert current.run_command("status", cwd="ann")["pending_save"] == "pending"
+    assert current.run_command("save", "-m", "pending", cwd="ann")["files"] == saved_files
+    # The state has no file ids, and the history no origins.
+    current.run_command("undo", "2", cwd="ann")
+    current.run_command("save", "-m", "undo", cwd="ann")
+    versions = current.run_command("log", "old", cwd="ann")["versions"]
+    assert versions[0]["origin"] == "rename"
+    assert len({version["file_id"] for version in versions}) == 1
+    assert (tmp_path / "ann/edited").read_text() == "edited"
+
+
+def test_marked_merge_of_the_release_can_be_decided(release, current, tmp_path):
+    save_texts(release, tmp_path, create_text())
+    (tmp_path / "ann/a").write_text(create_text(line_5="ann", line_50="other"))
+    release.run_command("save", "-m", "ann", cwd="ann")
+    (tmp_path / "bob/a").write_text(create_text(line_5="bob"))
+    release.run_command("sync", cwd="bob", status=3)
+    release.run_command("resolve", "a", cwd="bob", status=3)
+    release.kill_nodes()
+    current.start_nodes()
+    assert current.run_command("save", "-m", "markers", cwd="bob", status=3)["overlapping"] == ["a"]
+    (tmp_path / "bob/a").write_text(create_text(line_5="both", line_50="other"))
+    assert current.run_command("save", "-m", "merge", cwd="bob")["conflicts"] == []

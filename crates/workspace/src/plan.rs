@@ -1,7 +1,7 @@
 //! The planner: states in, a `Plan` out. Nothing here does I/O.
 //!
 //! Each command has a module that says which files it changes. What holds for all of them is decided
-//! once: renames in `renames`, and includes, pins and locks in `constraints`.
+//! once: merges in `merge`, renames in `renames`, and includes, pins and locks in `constraints`.
 
 pub(crate) mod ancestry;
 pub(crate) mod collision;
@@ -105,7 +105,10 @@ impl WorkingFile {
         source: WriteSource,
     ) -> Write {
         let Self { key, file, local } = self;
-        let target = FileState { source_mode: value.map(|value| value.mode), ..target };
+        let mut target = FileState { source_mode: value.map(|value| value.mode), ..target };
+        target.conflict.merge = None;
+        // A file that a command writes is not the one that was shown.
+        target.conflict.seen_head_ids.retain(|_| value.is_none());
         Write { key, file, local, target, value, source, renamed_from: None }
     }
 
@@ -178,7 +181,11 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn add_rename(&mut self, removal: Write, addition: Write) {
+    pub fn add_rename(&mut self, mut removal: Write, mut addition: Write) {
+        removal.target.conflict.seen_head_ids.clear();
+        if matches!(addition.source, WriteSource::Move) {
+            addition.target.conflict.merge = removal.file.conflict.merge.clone();
+        }
         let renamed_from = Some(self.writes.len());
         self.writes.extend([removal, Write { renamed_from, ..addition }]);
     }

@@ -1,5 +1,6 @@
 //! The records in `.deltastore/`: a `FileState` for each file, and the typed settings.
 
+pub(crate) mod conflict;
 pub(crate) mod file;
 pub(crate) mod indexes;
 pub(crate) mod locks;
@@ -46,10 +47,8 @@ impl Update {
     /// Sets the state of the file `key`, or removes a state that holds no information.
     pub fn put_file(&mut self, key: &str, file: &FileState) {
         let is_empty = file.base.is_none()
-            && file.source.is_none()
-            && file.shown_heads.is_empty()
-            && file.list_loaded_bases().all(|base| base.value.is_none())
-            && !file.is_open;
+            && !file.is_marked()
+            && file.list_loaded_bases().all(|base| base.value.is_none());
         self.put_value(key.as_bytes(), if is_empty { Vec::new() } else { encode_file(file) });
     }
 
@@ -66,17 +65,6 @@ impl Update {
         summaries.filter(|summary| summary.is_tracked).map(|summary| summary.path)
     }
 
-    /// Returns the states that this update gives the files whose keys `is_selected` accepts.
-    pub fn list_files(
-        &self,
-        is_selected: impl Fn(&str) -> bool,
-    ) -> impl Iterator<Item = (&str, FileState)> {
-        self.0.iter().filter(|(key, _)| is_file_key(key)).filter_map(move |(key, value)| {
-            let key = str::from_utf8(key).ok().filter(|key| is_selected(key))?;
-            Some((key, postcard::from_bytes::<(bool, bool, FileState)>(value).ok()?.2))
-        })
-    }
-
     pub fn put_setting<T: Serialize>(&mut self, setting: Setting<T>, value: &T) {
         self.put_value(setting.key.as_bytes(), encode_value(value));
     }
@@ -87,8 +75,7 @@ impl Update {
 }
 
 fn encode_file(file: &FileState) -> Vec<u8> {
-    let is_marked = file.is_open || file.source.is_some() || !file.shown_heads.is_empty();
-    encode_value(&(file.is_tracked(), is_marked, file))
+    encode_value(&(file.is_tracked(), file.is_marked(), file))
 }
 
 pub struct State {

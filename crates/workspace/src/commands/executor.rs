@@ -14,7 +14,7 @@ pub(crate) mod recovery;
 mod replacements;
 pub(crate) mod writer;
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
 use deltastore_client::Result;
 use deltastore_model::{ErrorCode, fold_path};
@@ -28,7 +28,6 @@ use crate::commands::executor::writer::{WriteResult, get_download_directory, per
 use crate::commands::held_locks::{lock_for_edit, release_keys};
 use crate::commands::lost_versions::retained_files::{retain_lost_contents, settle_retained_files};
 use crate::commands::observe::load_constraints;
-use crate::commands::resolve::unreported::add_unreported_keys;
 use crate::plan::constraints::LockChanges;
 use crate::plan::renames::{pair_renames, record_renames, record_restored_edits};
 use crate::plan::resolve::check_not_carried;
@@ -36,8 +35,8 @@ use crate::plan::{Plan, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
 use crate::state::file::FileState;
-use crate::state::pending::{MarkedMerge, PendingRename};
-use crate::state::{State, Update, setting};
+use crate::state::pending::{PendingRename, PendingWrites};
+use crate::state::{Update, setting};
 use crate::working_copy::{LocalFile, get_local_value};
 use crate::workspace::Workspace;
 
@@ -79,38 +78,6 @@ fn record_result(write: &Write, result: &WriteResult, update: &mut Update, appli
     }
 }
 
-/// Returns the files to which `plan` writes conflict markers or a merge of heads, or moves such a file.
-fn list_marked_merges(state: &State, plan: &Plan) -> Result<HashMap<String, MarkedMerge>> {
-    let marked = state.get_or_default(setting::CONFLICT_MARKERS)?;
-    let describe_write = |write: &Write| {
-        let (heads, replaceable_hash) = match (&write.source, write.renamed_from) {
-            (WriteSource::Text(text), _) if text.has_conflicts || !text.heads.is_empty() => {
-                let value = write.value.filter(|_| !text.has_edits);
-                (text.heads.clone(), value.map(|value| value.content.hash))
-            }
-            (WriteSource::Move | WriteSource::Copy(_), Some(old)) => {
-                let merge = marked.get(&plan.writes[old].key)?;
-                let heads = if merge.is_written { merge.heads.clone() } else { Vec::new() };
-                (heads, merge.replaceable_hash)
-            }
-            _ => return None,
-        };
-        Some((write.key.clone(), MarkedMerge { is_written: false, heads, replaceable_hash }))
-    };
-    Ok(plan.writes.iter().filter_map(describe_write).collect())
-}
-
-/// Returns the keys of the unsaved merges that end because `update` gives them an equal head as parent.
-fn list_adopted_merges(state: &State, update: &Update) -> Result<HashSet<String>> {
-    let (marked, mut keys) = (state.get_or_default(setting::CONFLICT_MARKERS)?, HashSet::new());
-    for (key, file) in update.list_files(|key| marked.contains_key(key)) {
-        if file.get_base_value().is_some() && file.base != state.find_file(key, key)?.base {
-            keys.insert(key.into());
-        }
-    }
-    Ok(keys)
-}
-
 /// Makes the next sync read the heads of the files that may end up with another spelling than their
 /// parents', which the state does not keep beside that of a rename.
 fn record_replaced_spellings(workspace: &mut Workspace, plan: &Plan) -> Result<()> {
@@ -131,11 +98,7 @@ fn record_replaced_spellings(workspace: &mut Workspace, plan: &Plan) -> Result<(
 }
 
 /// Commits `plan.update`, and what `recover_writes` needs to know of the writes.
-fn commit_intentions(
-    workspace: &mut Workspace,
-    plan: &mut Plan,
-    merges: &HashMap<String, MarkedMerge>,
-) -> Result<()> {
+fn commit_intentions(workspace: &mut Workspace, plan: &mut Plan) -> Result<()> {
     let mut update = std::mem::take(&mut plan.update);
     let written = plan.writes.iter().filter(|write| write.value.is_some());
     record_aliases(
@@ -143,38 +106,18 @@ fn commit_intentions(
         &mut update,
         &Vec::from_iter(written.map(|write| &*write.target.path)),
     )?;
-    add_unreported_keys(&workspace.state, &mut update)?;
-    let adopted_keys = list_adopted_merges(&workspace.state, &update)?;
-    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-        // The recovery must not take one of these writes for an earlier merge that failed.
-        marked.retain(|key, merge| {
-            !adopted_keys.contains(key)
-                && (merge.is_written || plan.writes.iter().all(|write| write.key != *key))
-        });
-        marked.extend(merges.clone());
-    })?;
+    if plan.writes.iter().any(|write| write.target.get_merge().is_some()) {
+        update.put_setting(setting::HAS_MERGED, &true);
+    }
     if !plan.writes.is_empty() {
         retain_ignore_files(workspace, &mut update, plan)?;
         let writes = plan.writes.iter().map(|w| (w.key.clone(), w.target.clone(), w.value));
-        update.put_setting(setting::PENDING_WRITES, &writes.collect());
         let renames = plan.list_renames().filter_map(|(old, new)| {
             let old_value = get_local_value(&old.local)?;
             Some(PendingRename { old_key: old.key.clone(), old_value, new_key: new.key.clone() })
         });
-        update.put_setting(setting::PENDING_RENAMES, &renames.collect());
-        workspace.state.change_setting(&mut update, setting::MERGE_SOURCES, |sources| {
-            for (old, new) in plan.list_renames().filter(|(_, new)| merges.contains_key(&new.key)) {
-                sources.remove(&new.key);
-                sources
-                    .extend(sources.get(&old.key).map(|source| (new.key.clone(), source.clone())));
-            }
-        })?;
-        // A file that a command writes or moves is not the one that was shown.
-        workspace.state.change_setting(&mut update, setting::SHOWN_FILES, |files| {
-            let written = plan.writes.iter().filter(|write| write.value.is_some());
-            let moved = plan.list_renames().map(|(old, _)| old);
-            written.chain(moved).for_each(|write| _ = files.remove(&write.key))
-        })?;
+        let pending = PendingWrites { writes: writes.collect(), renames: renames.collect() };
+        update.put_setting(setting::PENDING_WRITES, &pending);
         workspace.files.clear_write_log();
     }
     workspace.state.commit_update(update)
@@ -203,10 +146,9 @@ pub async fn apply_plan(
     if let Some(depot) = depot {
         applied.has_retained_files = retain_lost_contents(workspace, depot, &plan).await?;
     }
-    let merges = list_marked_merges(&workspace.state, &plan)?;
     record_replaced_spellings(workspace, &plan)?;
     let replacing = record_replacements(workspace, &plan.writes, &mut plan.update)?;
-    commit_intentions(workspace, &mut plan, &merges)?;
+    commit_intentions(workspace, &mut plan)?;
     let (mut update, mut absent_keys) = (Update::default(), HashSet::new());
     let mut results = perform_writes(workspace, depot, &plan.writes).await?;
     finish_replacements(workspace, (&plan.writes, &mut results), replacing, &mut update);
@@ -218,9 +160,6 @@ pub async fn apply_plan(
         };
         absent_keys.extend(is_absent.then_some(&*write.key));
     }
-    if !applied.failures.is_empty() {
-        add_unreported_keys(&workspace.state, &mut update)?;
-    }
     workspace.state.commit_update(update)?;
     if applied.failures.is_empty() && !plan.writes.is_empty() {
         // Otherwise, the next command resumes the downloads.
@@ -229,18 +168,6 @@ pub async fn apply_plan(
     let renames = Vec::from_iter(plan.list_renames().map(|(old, new)| (&*old.key, &*new.key)));
     update_moved_permissions(workspace, plan.writes.iter().map(|write| &*write.key), &renames)?;
     let mut update = Update::default();
-    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-        for (Write { key, .. }, _) in
-            plan.writes.iter().zip(&results).filter(|(_, result)| result.is_ok())
-        {
-            match merges.get(key) {
-                Some(merge) => {
-                    marked.insert(key.clone(), MarkedMerge { is_written: true, ..merge.clone() })
-                }
-                None => marked.remove(key),
-            };
-        }
-    })?;
     finish_writes(workspace, &mut update, &absent_keys, &mut applied).map(|()| (applied, update))
 }
 
@@ -299,7 +226,6 @@ pub fn finish_writes(
     prune_ignore_files(workspace, update)?;
     if workspace.state.has_setting(setting::PENDING_WRITES) {
         update.remove_setting(setting::PENDING_WRITES);
-        update.remove_setting(setting::PENDING_RENAMES);
         workspace.files.clear_write_log();
     }
     Ok(())

@@ -10,6 +10,7 @@ use crate::commands::executor::permissions::update_permissions;
 use crate::names::STATE_DIRECTORY;
 use crate::remote::depot::Depot;
 use crate::state::locks::{HeldLocks, LockHolder};
+use crate::state::pending::PendingSave;
 use crate::state::{State, Update, setting};
 use crate::working_copy::disk::platform::get_directory_id;
 use crate::workspace::{Workspace, format_root, read_state};
@@ -64,7 +65,9 @@ fn forget_locks(workspace: &mut Workspace, mut update: Update) -> Result<()> {
     let held = workspace.state.get_locks()?.held;
     update.put_setting(setting::LOCKS, &Default::default());
     update.remove_setting(setting::PENDING_LOCK);
-    update.remove_setting(setting::PENDING_GRANTS);
+    if let Some(save) = workspace.state.get_setting(setting::PENDING_SAVE)? {
+        update.put_setting(setting::PENDING_SAVE, &PendingSave { grants: None, ..save });
+    }
     workspace.set_holder(&mut update, create_unique_holder(workspace.get_root()));
     workspace.state.commit_update(update)?;
     update_permissions(workspace, held.keys().map(String::as_str))

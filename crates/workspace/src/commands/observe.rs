@@ -247,13 +247,13 @@ pub fn read_local_text(workspace: &Workspace, local: &LocalFile) -> Result<Optio
 /// Returns the paths of those of `files` that still have the conflict markers of a merge. Another
 /// program may have moved or copied them to any path.
 pub fn list_undecided_paths(workspace: &Workspace, files: &[WorkingFile]) -> Result<Vec<String>> {
-    let (marked, mut paths) =
-        (workspace.state.get_or_default(setting::CONFLICT_MARKERS)?, Vec::new());
-    let has_merged = workspace.state.has_setting(setting::CONFLICT_MARKERS);
+    if !workspace.state.has_setting(setting::HAS_MERGED) {
+        return Ok(Vec::new());
+    }
+    let (has_merges, mut paths) = (!workspace.state.list_merged_files()?.is_empty(), Vec::new());
     let may_have_markers = |working: &&WorkingFile| {
-        let is_small =
-            working.get_value().is_some_and(|value| value.content.size <= MARKED_COPY_BYTES_MAX);
-        !marked.is_empty() || (has_merged && is_small)
+        has_merges
+            || working.get_value().is_some_and(|value| value.content.size <= MARKED_COPY_BYTES_MAX)
     };
     for WorkingFile { file, local, .. } in files.iter().filter(may_have_markers) {
         let text =

@@ -7,7 +7,6 @@ pub(crate) mod merge;
 mod rename_over;
 pub(crate) mod renames;
 mod replaced_head;
-pub(crate) mod unreported;
 
 use std::collections::BTreeSet;
 
@@ -22,14 +21,14 @@ use crate::commands::observe::{
 };
 use crate::commands::resolve::ancestors::Ancestors;
 use crate::commands::resolve::checks::{
-    check_absent_files, check_destination, check_savable, check_working_files, find_displaced_keys,
+    check_absent_files, check_destination, check_reported, check_savable, check_working_files,
+    find_displaced_keys,
 };
 use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::{find_unsaved_merge, merge_files};
 use crate::commands::resolve::rename_over::rename_over;
 use crate::commands::resolve::renames::plan_kept_renames;
 use crate::commands::resolve::replaced_head::{record_replaced_head, restore_replaced_head};
-use crate::commands::resolve::unreported::check_reported;
 use crate::commands::save::finish_save;
 use crate::commands::save::submit::{settle_pending_save, submit_change};
 use crate::commands::status::collect_status;
@@ -38,8 +37,8 @@ use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::renames::list_chained_renames;
 use crate::plan::resolve::{
-    find_decided_heads, find_head, find_mode_change, find_only_edit, find_uncarried_head,
-    has_same_content, is_replaceable_merge, is_superseded, plan_merges,
+    find_head, find_mode_change, find_only_edit, find_uncarried_head, has_same_content,
+    is_replaceable_merge, is_superseded, plan_merges,
 };
 use crate::plan::save::{check_message, plan_entry};
 use crate::plan::{Plan, WorkingFile, WriteSource};
@@ -48,7 +47,6 @@ use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{Base, FileMode, FileState, FileValue, Head, HeadsByKey, has_content};
 use crate::state::pending::{PendingEntry, PendingSave};
-use crate::state::setting;
 use crate::workspace::Workspace;
 
 #[derive(Clone, Default)]
@@ -206,9 +204,7 @@ async fn list_merged_versions(
     old: &WorkingFile,
     carried: Option<&WorkingFile>,
 ) -> Result<Vec<Head>> {
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
-    let merge =
-        find_unsaved_merge(workspace, depot, &marked, [old, carried.unwrap_or(old)]).await?;
+    let merge = find_unsaved_merge(workspace, depot, [old, carried.unwrap_or(old)]).await?;
     let Some(merge) = merge.filter(|merge| merge.is_complete) else { return Ok(Vec::new()) };
     let parent = old.file.base.map(|base| Head { base, ..Head::default() });
     Ok(merge.heads.into_iter().chain(parent).collect())
@@ -250,14 +246,13 @@ fn plan_resolved_files(
     options: &ResolveOptions,
 ) -> Result<Vec<PendingEntry>> {
     let mut files = observe_keys(workspace, keys.union(colliding).map(String::as_str))?;
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     for WorkingFile { key, file, .. } in &mut files {
-        if let Some(heads) = find_decided_heads(&marked, key) {
+        if let Some(heads) = file.find_merge(key).map(|merge| merge.heads.clone()) {
             let is_merged = |id: &VersionId| heads.iter().any(|head| head.base.id == *id);
             // A deletion whose last content took part in the merge ends with it.
             file.shown_heads
                 .retain(|head| head.base.value.is_none() && head.parents.iter().any(is_merged));
-            file.shown_heads.splice(0..0, heads.iter().cloned());
+            file.shown_heads.splice(0..0, heads);
         }
         if options.destination.is_some() {
             // Only one edit went to the new path, so any other stays a head.
@@ -381,13 +376,11 @@ async fn update_superseded_files(
     options: &ResolveOptions<'_>,
     report: &mut SaveReport,
 ) -> Result<()> {
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     let files = observe_keys(workspace, shown.keys().map(String::as_str))?;
     for mut working in files {
         let WorkingFile { key, file, local } = &working;
         // A merge may have the content of an earlier version.
-        let is_merged =
-            report.merged.contains(&file.path) || find_decided_heads(&marked, key).is_some();
+        let is_merged = report.merged.contains(&file.path) || file.find_merge(key).is_some();
         if is_merged || (local.is_none() && colliding.contains(key)) {
             continue;
         }
@@ -449,7 +442,6 @@ async fn take_head(
     is_forced: bool,
 ) -> Result<Vec<Failure>> {
     let (mut plan, locks) = (Plan::default(), workspace.state.get_locks()?);
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     let head_value =
         head.base.value.map(|value| FileValue { mode: mode.unwrap_or(value.mode), ..value });
     for working in observe_keys(workspace, opposing.iter().map(String::as_str).chain([key]))? {
@@ -471,7 +463,7 @@ async fn take_head(
             plan.update.put_file(&working.key, &target);
             continue;
         }
-        if !is_forced && !is_replaceable_merge(&marked, &working) {
+        if !is_forced && !is_replaceable_merge(&working) {
             // The file may have been written since `mode` was found to be its only change.
             let keeps_change = mode.is_some()
                 && find_mode_change(file.get_base_value(), working.get_value()) == mode;

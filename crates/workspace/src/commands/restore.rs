@@ -38,7 +38,7 @@ use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
 use crate::state::file::{Base, FileState, Head, HeadsByKey, is_conflict};
 use crate::state::pins::Pin;
-use crate::state::{Update, setting};
+use crate::state::setting;
 use crate::workspace::Workspace;
 
 /// Gives the selected files the value of their parents again, and ends their marks and locks. A
@@ -92,11 +92,6 @@ pub async fn revert_files(
     failures.extend(applied.failures);
     let failed: Selection = failures.iter().map(|failure| fold_path(&failure.path)).collect();
     let is_reverted = |key: &String| selection.contains(key) && !failed.contains(key);
-    let mut update = Update::default();
-    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-        marked.retain(|key, _| !is_reverted(key))
-    })?;
-    workspace.state.commit_update(update)?;
     keys.retain(is_reverted);
     workspace.state.commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))?;
     update_permissions(workspace, keys.iter().map(String::as_str))?;
@@ -228,13 +223,7 @@ async fn check_complete(depot: &Depot<'_>, selection: &Selection, number: u64) -
     for root in selection.list_roots() {
         let prefix = depot.prefix.join_key(&join_path(root, ""));
         if let Some(tree) = depot.cluster.find_incomplete_change(&prefix, number).await? {
-            return Err(Error::NeedsDecision(match tree.operations.last() {
-                Some(operation) => operation.to_string(),
-                None => format!(
-                    "change={} is only a part of a branch or save; use a number after its last change",
-                    tree.number
-                ),
-            }));
+            return Err(Error::NeedsDecision(tree.to_string()));
         }
     }
     Ok(())

@@ -185,7 +185,7 @@ pub async fn finish_save(
         Err(error) if report.changes.is_empty() => return Err(error),
         result => report.interruption = result.err().map(|error| describe_causes(&error)),
     }
-    find_moves(depot, report.conflicts.iter_mut()).await;
+    find_moves(&workspace.state, depot, report.conflicts.iter_mut()).await;
     let keys = Vec::from_iter(report.files.iter().map(|file| fold_path(&file.path)));
     let results = [
         update_permissions(workspace, keys.iter().map(String::as_str)),
@@ -501,11 +501,16 @@ async fn save_unsaved(
             move_locks(workspace, depot, &entries).await?;
         }
         let mut submit = async |workspace: &mut Workspace, entries| {
-            let save = PendingSave::new(&options.message, options.keeps_open, entries);
-            workspace.state.commit_operations(|operations| match index + 1 < change_count {
-                true => operations.add_part(&save, selection),
-                false => operations.add_end(&save, selection, options.completed_operation.as_ref()),
-            })?;
+            let mark = match index + 1 < change_count {
+                true => Some(workspace.state.commit_part_mark(selection)?),
+                false => workspace
+                    .state
+                    .find_end_mark(selection, options.completed_operation.as_ref())?,
+            };
+            let save = PendingSave {
+                mark,
+                ..PendingSave::new(&options.message, options.keeps_open, entries)
+            };
             submit_change(workspace, depot, save, options.is_forced, report).await
         };
         submit_with_bases(workspace, depot, entries, &mut submit).await?;

@@ -174,7 +174,7 @@ pub async fn update_files(
             !workspace.state.find_file(&file.get_key(), "").is_ok_and(|file| file.is_removed)
         };
         let edited = report.unsaved.iter_mut().filter(has_edit);
-        find_moves(depot, report.conflicts.iter_mut().chain(edited)).await;
+        find_moves(&workspace.state, depot, report.conflicts.iter_mut().chain(edited)).await;
         check_deletions(workspace, depot, selection).await?;
         report_renames(&workspace.state, selection, &mut report.conflicts)?;
     }
@@ -229,7 +229,7 @@ fn plan_files(
         rewound_keys,
         protected: options.get_protected_paths(state)?,
         renamed_keys: Default::default(),
-        merged_keys: list_merged_keys(state.get_or_default(setting::CONFLICT_MARKERS)?),
+        merged_keys: list_merged_keys(state.list_merged_files()?),
         plan: Plan { update, ..Plan::default() },
         report,
     };

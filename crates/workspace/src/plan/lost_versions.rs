@@ -47,7 +47,8 @@ pub fn create_lost_state(
     let parent_ids = HashSet::<_>::from_iter(log.iter().flat_map(|version| &version.parents));
     let heads = Vec::from_iter(log.iter().filter(|version| !parent_ids.contains(&version.id)));
     let stored_head = stored.filter(|base| matches!(heads[..], [head] if head.id == base.id));
-    let state = FileState { is_open: file.is_open, ..FileState::create_untracked(&file.path) };
+    let mut state = FileState { is_open: file.is_open, ..FileState::create_untracked(&file.path) };
+    state.conflict.merge = file.get_merge().map(|_| Box::default());
     let Some(lost_value) = file.get_base_value() else {
         // Without a stored version to delete, the deletion is only reported.
         return Ok(FileState { base: stored, is_removed: true, ..state });

@@ -2,6 +2,8 @@
 //! as unsaved work. Only the files that differ between `base` and `theirs` are loaded.
 
 pub(crate) mod sides;
+#[cfg(test)]
+mod tests;
 mod writes;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -221,7 +223,7 @@ impl WorkingMerge {
                 has_changed |= !arriving.is_empty();
                 obstacles.extend(if staying.is_empty() { arriving } else { staying });
             }
-            if !has_changed {
+            if !has_changed || self.options.policy == PickPolicy::Report {
                 return obstacles;
             }
         }
@@ -238,9 +240,9 @@ impl WorkingMerge {
         for (index, (file, result)) in self.files.iter().zip(&results).enumerate() {
             let stays = file.stays_at(result.as_ref());
             let keeps_value = result.as_ref().map(|entry| entry.value) == file.get_our_value();
-            if stays
-                && (self.has_merged_text(index) || keeps_value && !conflicting.contains(&index))
-            {
+            let is_open = file.ours.as_ref().is_some_and(|ours| ours.file.is_open);
+            let is_repeated = self.has_merged_text(index) && (keeps_value || !is_open);
+            if stays && (is_repeated || (keeps_value && !conflicting.contains(&index))) {
                 continue;
             }
             let path = result.as_ref().map(|entry| &entry.path).filter(|_| !stays);

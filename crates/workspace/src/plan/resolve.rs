@@ -1,6 +1,6 @@
 //! The decisions of `resolve`.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashSet};
 
 use deltastore_client::{Error, Result};
 use deltastore_model::{VersionId, fold_path};
@@ -11,10 +11,11 @@ use crate::plan::text::MergedText;
 use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::state::State;
+use crate::state::conflict::WrittenMerge;
 use crate::state::file::{
     FileMode, FileState, FileValue, Head, HeadsByKey, Source, has_content, is_conflict,
 };
-use crate::state::pending::{MarkedMerge, PendingEntry};
+use crate::state::pending::PendingEntry;
 use crate::working_copy::LocalFile;
 
 /// Returns the head whose id starts with `id_prefix`, and the key of its file.
@@ -66,14 +67,14 @@ pub fn collect_head_ids(heads: &[Head]) -> BTreeSet<VersionId> {
 
 /// Refuses a file that was already missing when an edit of it was shown, because its deletion is no
 /// decision against that edit.
-pub fn check_deletion(working: &WorkingFile, shown: Option<&BTreeSet<VersionId>>) -> Result<()> {
+pub fn check_deletion(working: &WorkingFile) -> Result<()> {
     let WorkingFile { file, local, .. } = working;
     let is_edit = |head: &Head| head.base.value != file.get_base_value();
     let is_earlier = local.is_none()
         && file.get_base_value().is_some()
         && file.shown_heads.iter().all(|head| head.base.value.is_some())
         && file.shown_heads.iter().any(is_edit)
-        && shown.is_none_or(|shown| *shown != collect_head_ids(&file.shown_heads));
+        && file.conflict.seen_head_ids != collect_head_ids(&file.shown_heads);
     match is_earlier {
         false => Ok(()),
         true => Err(Error::Workspace(format!(
@@ -85,19 +86,26 @@ pub fn check_deletion(working: &WorkingFile, shown: Option<&BTreeSet<VersionId>>
 }
 
 /// Returns whether `working` is a merge as it was written, all of whose lines are saved.
-pub fn is_replaceable_merge(marked: &BTreeMap<String, MarkedMerge>, working: &WorkingFile) -> bool {
-    let hash = marked.get(&working.key).and_then(|merge| merge.replaceable_hash);
+pub fn is_replaceable_merge(working: &WorkingFile) -> bool {
+    let hash = working.file.get_merge().and_then(|merge| merge.replaceable_hash);
     hash.is_some() && hash == working.get_value().map(|value| value.content.hash)
 }
 
-/// Returns the write that gives `working` the result of a merge, as unsaved work.
-pub fn create_merge_write(working: WorkingFile, text: MergedText, mode: FileMode) -> Write {
+/// Returns the write that gives `working` the result of `merge`, as unsaved work.
+pub fn create_merge_write(
+    working: WorkingFile,
+    text: MergedText,
+    mode: FileMode,
+    merge: WrittenMerge,
+) -> Write {
     let value = FileValue::from_bytes(&text.bytes, mode);
-    let target = FileState { source: None, ..working.file.clone() };
     // A file without a parent would become a new one if it were renamed before it is saved.
-    let target =
-        FileState { base: target.base.or(text.heads.first().map(|head| head.base)), ..target };
-    working.create_write_from(target, Some(value), WriteSource::Text(text))
+    let base = working.file.base.or(merge.heads.first().map(|head| head.base));
+    let target = FileState { base, source: None, ..working.file.clone() };
+    let is_recorded = text.has_conflicts || !merge.heads.is_empty();
+    let mut write = working.create_write_from(target, Some(value), WriteSource::Text(text));
+    write.target.conflict.merge = is_recorded.then(|| merge.into());
+    write
 }
 
 /// Returns whether the working file exists and differs from its parent, be it by an undo.
@@ -153,28 +161,11 @@ pub fn find_only_edit(heads: &[Head]) -> Option<&Head> {
     edits.next().filter(|first| edits.all(|head| head.base.value == first.base.value))
 }
 
-/// Returns the heads that the user has merged by deciding the conflict markers of `key`.
-pub fn find_decided_heads<'a>(
-    marked: &'a BTreeMap<String, MarkedMerge>,
-    key: &str,
-) -> Option<&'a [Head]> {
-    find_moved_heads(marked, key, key)
-}
-
-/// Returns the heads of `old_key` that were merged into the working file that is now at `key`.
-pub fn find_moved_heads<'a>(
-    marked: &'a BTreeMap<String, MarkedMerge>,
-    old_key: &str,
-    key: &str,
-) -> Option<&'a [Head]> {
-    let merge = marked.get(key).filter(|merge| merge.is_written)?;
-    (fold_path(&merge.heads.first()?.path) == old_key).then_some(&merge.heads)
-}
-
-/// Returns the keys of the unsaved merges, and the old keys of those that were moved.
-pub fn list_merged_keys(marked: BTreeMap<String, MarkedMerge>) -> HashSet<String> {
-    let heads = marked.values().flat_map(|merge| &merge.heads);
-    heads.map(|head| fold_path(&head.path)).chain(marked.keys().cloned()).collect()
+/// Returns the keys of `merged_files`, and the old keys of those that were moved.
+pub fn list_merged_keys(merged_files: Vec<(String, FileState)>) -> HashSet<String> {
+    let heads = merged_files.iter().flat_map(|(_, file)| file.get_merge()).flat_map(|m| &m.heads);
+    let keys = merged_files.iter().map(|(key, _)| key.clone());
+    heads.map(|head| fold_path(&head.path)).chain(keys).collect()
 }
 
 /// Refuses the rename of an edit that an interrupted `resolve --into` has moved. That derives from a

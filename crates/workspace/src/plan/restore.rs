@@ -16,6 +16,7 @@ use crate::state::file::{FileState, Head, Relation, is_conflict};
 /// Returns `file` without its marks, and with the spelling of its parent.
 pub fn create_reverted_state(prefix: &Prefix, file: &FileState) -> FileState {
     let mut target = FileState { source: None, is_open: false, is_removed: false, ..file.clone() };
+    target.conflict.merge = None;
     if let Some(source) = file.source.as_ref().filter(|s| Some(s.id) == file.get_base_id()) {
         target.path = prefix.get_relative_path(&source.path).into();
     }

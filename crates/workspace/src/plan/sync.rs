@@ -121,6 +121,13 @@ fn postpone_file(file: FileState, heads: &[Head]) -> FileState {
     FileState { shown_heads: heads.to_vec(), ..file }
 }
 
+/// Returns `target`, which replaces `file`, as it is recorded until the sync has reported its heads.
+fn mark_unreported(mut target: FileState, file: &FileState) -> FileState {
+    target.conflict.is_unreported = !target.shown_heads.is_empty()
+        && (file.conflict.is_unreported || target.shown_heads != file.shown_heads);
+    target
+}
+
 /// What a sync has decided so far.
 pub struct SyncPlanner<'a> {
     pub policy: ConflictPolicy,
@@ -196,6 +203,7 @@ impl SyncPlanner<'_> {
                 Step::Undecided => postpone_file(file.clone(), heads),
             };
             self.report_conflict(heads, &recorded);
+            let recorded = mark_unreported(recorded, &file);
             if recorded != file {
                 self.plan.update.put_file(key, &recorded);
             }
@@ -263,20 +271,23 @@ impl SyncPlanner<'_> {
             }
             Ok(Action::Adopt) => {
                 let stat = local.ok().flatten().and_then(|local| local.get_reliable_stat());
-                return self.plan.update.put_file(key, &FileState { stat, ..target });
+                return self
+                    .plan
+                    .update
+                    .put_file(key, &mark_unreported(FileState { stat, ..target }, &file));
             }
             Ok(Action::Rebase) => {
-                let FileState { source, source_mode, is_removed, .. } = file;
+                let FileState { source, source_mode, is_removed, .. } = file.clone();
                 let rebased = FileState { source, source_mode, is_removed, ..target };
-                return self.plan.update.put_file(key, &rebased);
+                return self.plan.update.put_file(key, &mark_unreported(rebased, &file));
             }
             Ok(Action::Write) => {
-                let file = postpone_file(file, heads);
+                let file = mark_unreported(postpone_file(file.clone(), heads), &file);
                 let working = WorkingFile { key: key.into(), file, local: local.ok().flatten() };
                 return self.plan.writes.push(working.create_write(target));
             }
         }
-        self.plan.update.put_file(key, &postpone_file(file, heads));
+        self.plan.update.put_file(key, &mark_unreported(postpone_file(file.clone(), heads), &file));
     }
 }
 

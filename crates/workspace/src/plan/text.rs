@@ -1,6 +1,6 @@
 //! Merging text line by line.
 
-use crate::state::file::{FileMode, Head};
+use crate::state::file::FileMode;
 
 const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
 const LAST_MARKER: &[u8] = b">>>>>>> theirs";
@@ -12,10 +12,6 @@ pub struct MergedText {
     pub bytes: Vec<u8>,
     /// Whether `bytes` has conflict markers.
     pub has_conflicts: bool,
-    /// The heads of one file that it merges, if that is what it does.
-    pub heads: Vec<Head>,
-    /// Whether `bytes` has lines of the user that no version has.
-    pub has_edits: bool,
 }
 
 pub fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
@@ -42,7 +38,7 @@ pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
             None => bytes.extend(line),
         }
     }
-    MergedText { bytes, has_conflicts: true, ..MergedText::default() }
+    MergedText { bytes, has_conflicts: true }
 }
 
 /// Returns `text` with `OVERLAP_LINE` for each conflict marker, so that it can be the base of a merge.

@@ -83,7 +83,7 @@ impl Depot<'_> {
         start: Option<VersionId>,
     ) -> Result<Option<String>> {
         let found = match start {
-            None => self.find_new_paths(key, &[]).await?,
+            None => self.find_new_paths(key, &[], None).await?,
             Some(id) => {
                 self.follow_successors(key, vec![(self.prefix.get_key_path(key)?, id)]).await?
             }
@@ -92,11 +92,13 @@ impl Depot<'_> {
     }
 
     /// Returns the paths of the file that left `key` in a deletion which nothing has undone, or which
-    /// nothing had undone when `head_ids` were its heads.
+    /// nothing had undone when `head_ids` were its heads. If those deletions are of another file than the
+    /// heads with content, or else than `parent_id`, it returns the paths of the latter.
     pub(crate) async fn find_new_paths(
         &self,
         key: &str,
         head_ids: &[VersionId],
+        parent_id: Option<VersionId>,
     ) -> Result<NewPaths> {
         let log = self.fetch_log(key, None).await?;
         let shown_ids = collect_ancestors(&log, head_ids.iter().copied());
@@ -104,6 +106,17 @@ impl Depot<'_> {
         let mut deletions = [&log, &shown_log].map(|log| list_final_deletions(log)).concat();
         let mut visited_ids = HashSet::new();
         deletions.retain(|deletion| visited_ids.insert(deletion.id));
+        let contents = log.iter().filter(|version| !version.deleted);
+        let mut edits = Vec::from_iter(contents.clone().filter(|v| head_ids.contains(&v.id)));
+        if edits.is_empty() {
+            edits.extend(contents.clone().filter(|version| Some(version.id) == parent_id));
+        }
+        let is_edited = |version: &Version| edits.iter().any(|e| e.file_id == version.file_id);
+        if !deletions.iter().any(|deletion| is_edited(deletion))
+            && let Some(first) = contents.rev().find(|version| is_edited(version))
+        {
+            return self.follow_successors(key, vec![(first.path.clone(), first.id)]).await;
+        }
         for deletion in deletions {
             let successors = self.list_successors(deletion.change, &deletion.parents).await?;
             let found = self.follow_successors(key, successors).await?;

@@ -8,6 +8,8 @@ pub use deltastore_model::FileMode;
 use deltastore_model::{ChangeId, Content, ContentHash, FileId, FilePath, StorageKey, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::state::conflict::ConflictRecord;
+
 /// If a restore loses the parent of a file, the latest of them that is stored replaces it.
 const EARLIER_BASE_COUNT_MAX: usize = 64;
 
@@ -50,7 +52,7 @@ pub struct Base {
     pub storage_key: StorageKey,
     /// `None` for a deletion.
     pub value: Option<FileValue>,
-    /// `None` if the version came from a tag or from a state of 0.3.1. `Depot::fetch_file_id` has it.
+    /// `None` if the version came from a tag or from a state of 0.3.1. Commands then read the history.
     pub file_id: Option<FileId>,
 }
 
@@ -167,6 +169,7 @@ pub struct FileState {
     pub is_removed: bool,
     /// The latest first.
     pub earlier_bases: Vec<EarlierBase>,
+    pub conflict: ConflictRecord,
 }
 
 impl FileState {
@@ -185,6 +188,14 @@ impl FileState {
     /// Returns whether a working file is expected.
     pub fn is_tracked(&self) -> bool {
         self.get_base_value().is_some() || self.source.is_some()
+    }
+
+    /// See `FileSummary::is_marked`.
+    pub fn is_marked(&self) -> bool {
+        self.is_open
+            || self.source.is_some()
+            || !self.shown_heads.is_empty()
+            || self.conflict.merge.is_some()
     }
 
     /// Returns whether `rm` or `mv` has taken the working file away, and no command has put another there.

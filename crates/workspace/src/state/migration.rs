@@ -9,22 +9,46 @@ use deltastore_model::VersionId;
 use serde::de::DeserializeOwned;
 
 use crate::prefix::Prefix;
+use crate::state::conflict::{ConflictRecord, WrittenMerge};
 use crate::state::file::{FileState, Relation};
 use crate::state::migration::formats::{
     BaseV4, ConcurrentDeletionsV4, FileStateV1, FileStateV4, FileValueV1, MarkedMergeV4,
-    MergeSourceV4, PendingSaveV4, ReplacementV4,
+    OperationsV4, PendingSaveV4, ReplacementV4,
 };
+use crate::state::pending::{PendingSave, PendingWrites};
 use crate::state::records::get_file_range;
 use crate::state::replacements::Replacement;
 use crate::state::setting::Setting;
 use crate::state::table::get_prefix_range;
 use crate::state::{State, Update, setting};
 
-/// The records that the current format lacks.
+const CONFLICT_MARKERS: &str = "\0conflict_markers";
 const COPY_SOURCES: &str = "\0copy_sources";
 const HAS_UNRECORDED_COPIES: &str = "\0has_unrecorded_copies";
 const LOST_UNDOS: &str = "\0lost_undos";
+const MERGE_SOURCES: &str = "\0merge_sources";
+const OPERATIONS: &str = "\0operations";
+const PENDING_GRANTS: &str = "\0pending_grants";
+const PENDING_PREDECESSORS: &str = "\0pending_predecessors";
+const PENDING_RENAMES: &str = "\0pending_renames";
 const RENAME_ORIGINS: &str = "\0rename_origins";
+const SHOWN_FILES: &str = "\0shown_files";
+const UNREPORTED_KEYS: &str = "\0unreported_keys";
+/// The settings that the current format lacks.
+const OBSOLETE_KEYS: [&str; 12] = [
+    CONFLICT_MARKERS,
+    COPY_SOURCES,
+    HAS_UNRECORDED_COPIES,
+    LOST_UNDOS,
+    MERGE_SOURCES,
+    OPERATIONS,
+    PENDING_GRANTS,
+    PENDING_PREDECESSORS,
+    PENDING_RENAMES,
+    RENAME_ORIGINS,
+    SHOWN_FILES,
+    UNREPORTED_KEYS,
+];
 /// Precedes the key of the file in that of its `Replacement`.
 const REPLACEMENT_PREFIX: &str = "\0replaced/";
 
@@ -34,7 +58,10 @@ type RenameOrigin = (VersionId, Vec<(String, BaseV4)>);
 /// Returns the records of `old`, which has a format from 1 to 4, in the current format.
 pub fn convert_state(old: &State) -> Result<Update> {
     let mut migration = Migration::new(old)?;
+    migration.read_conflicts()?;
     migration.convert_settings()?;
+    migration.convert_pending_save()?;
+    migration.convert_pending_writes()?;
     migration.convert_files()?;
     Ok(migration.update)
 }
@@ -44,11 +71,16 @@ struct Migration<'a> {
     update: Update,
     /// By key, the source of each unsaved file that `cp` made. Releases through 0.3.0 have no such list.
     copy_sources: Option<BTreeMap<String, VersionId>>,
+    /// By key.
+    conflicts: BTreeMap<String, ConflictRecord>,
+    /// By key, the merges that are not known to be written.
+    pending_merges: BTreeMap<String, Box<WrittenMerge>>,
 }
 
 impl<'a> Migration<'a> {
     fn new(old: &'a State) -> Result<Self> {
-        let mut migration = Self { old, update: Update::default(), copy_sources: None };
+        let (update, copy_sources, conflicts, pending_merges) = Default::default();
+        let mut migration = Self { old, update, copy_sources, conflicts, pending_merges };
         if old.has_setting(setting::ROOT)
             && !old.has_setting(Setting::<bool>::new(HAS_UNRECORDED_COPIES))
         {
@@ -65,14 +97,42 @@ impl<'a> Migration<'a> {
         Ok(self.read_value(key)?.unwrap_or_default())
     }
 
-    /// Converts a setting whose values had the type `Old`. An empty one stays present.
-    fn convert_map<Old: DeserializeOwned + Into<T>, T: serde::Serialize>(
-        &mut self,
-        setting: Setting<BTreeMap<String, T>>,
-    ) -> Result<()> {
-        if let Some(values) = self.read_value::<BTreeMap<String, Old>>(setting.key)? {
-            let values = values.into_iter().map(|(key, value)| (key, value.into()));
-            self.update.put_setting(setting, &values.collect());
+    /// Collects the conflict records, which were spread over four settings.
+    fn read_conflicts(&mut self) -> Result<()> {
+        for key in self.read_value::<Vec<String>>(UNREPORTED_KEYS)?.unwrap_or_default() {
+            self.conflicts.entry(key).or_default().is_unreported = true;
+        }
+        for (key, head_ids) in self.read_map(SHOWN_FILES)? {
+            self.conflicts.entry(key).or_default().seen_head_ids = head_ids;
+        }
+        let Some(merges) = self.read_value::<BTreeMap<String, MarkedMergeV4>>(CONFLICT_MARKERS)?
+        else {
+            return Ok(());
+        };
+        self.update.put_setting(setting::HAS_MERGED, &true);
+        let mut sources = self.read_map(MERGE_SOURCES)?;
+        for (key, merge) in merges {
+            let (is_written, mut merge) =
+                (merge.is_written, Box::new(merge.convert(sources.remove(&key))));
+            if !is_written {
+                self.pending_merges.insert(key.clone(), std::mem::take(&mut merge));
+            }
+            self.conflicts.entry(key).or_default().merge = Some(merge);
+        }
+        Ok(())
+    }
+
+    fn convert_pending_save(&mut self) -> Result<()> {
+        let (unfinished, mark) = self.read_value::<OperationsV4>(OPERATIONS)?.unwrap_or_default();
+        if !unfinished.is_empty() {
+            self.update.put_setting(setting::UNFINISHED_SAVES, &unfinished);
+        }
+        if let Some(save) = self.read_value::<PendingSaveV4>(setting::PENDING_SAVE.key)? {
+            let mut save = PendingSave::from(save);
+            save.grants = self.read_value(PENDING_GRANTS)?;
+            save.predecessors = self.read_value(PENDING_PREDECESSORS)?.unwrap_or_default();
+            save.mark = mark.filter(|(key, _)| *key == save.idempotency_key).map(|(_, mark)| mark);
+            self.update.put_setting(setting::PENDING_SAVE, &save);
         }
         Ok(())
     }
@@ -85,22 +145,22 @@ impl<'a> Migration<'a> {
             if let Some(file_key) = key.strip_prefix(REPLACEMENT_PREFIX) {
                 let record: ReplacementV4 = self.old.decode_value(&value)?;
                 self.update.put_replacement(file_key, &record.into());
-            } else if [COPY_SOURCES, HAS_UNRECORDED_COPIES, LOST_UNDOS, RENAME_ORIGINS]
-                .contains(&key)
-            {
+            } else if OBSOLETE_KEYS.contains(&key) {
                 continue;
             } else if !is_first_format || key == setting::PREFIX.key {
                 // Without the feed cursor of format 1, the next sync finds the symbolic links.
                 self.update.put_value(key.as_bytes(), value);
             }
         }
-        self.convert_map::<MarkedMergeV4, _>(setting::CONFLICT_MARKERS)?;
-        self.convert_map::<MergeSourceV4, _>(setting::MERGE_SOURCES)?;
-        self.convert_map::<ConcurrentDeletionsV4, _>(setting::CONCURRENT_DELETIONS)?;
-        if let Some(save) = self.read_value::<PendingSaveV4>(setting::PENDING_SAVE.key)? {
-            self.update.put_setting(setting::PENDING_SAVE, &save.into());
-        }
-        let writes = match is_first_format {
+        let deletions =
+            self.read_map::<ConcurrentDeletionsV4>(setting::CONCURRENT_DELETIONS.key)?;
+        let deletions = deletions.into_iter().map(|(key, file)| (key, file.into()));
+        self.update.put_setting(setting::CONCURRENT_DELETIONS, &deletions.collect());
+        Ok(())
+    }
+
+    fn convert_pending_writes(&mut self) -> Result<()> {
+        let writes = match self.old.table.get_format() == 1 {
             true => {
                 let convert = |(key, file, value): (_, FileStateV1, Option<FileValueV1>)| {
                     (key, FileStateV4::from(file), value.map(Into::into))
@@ -112,17 +172,20 @@ impl<'a> Migration<'a> {
         };
         if let Some(writes) = writes {
             let convert = |(key, file, value): (String, _, _)| {
-                let file = self.convert_file(&key, file);
+                let mut file = self.convert_file(&key, file);
+                file.conflict.merge = self.pending_merges.get(&key).cloned();
                 (key, file, value)
             };
             let writes = writes.into_iter().map(convert).collect();
-            self.update.put_setting(setting::PENDING_WRITES, &writes);
+            let renames = self.read_value(PENDING_RENAMES)?.unwrap_or_default();
+            self.update.put_setting(setting::PENDING_WRITES, &PendingWrites { writes, renames });
         }
         Ok(())
     }
 
     fn convert_file(&self, key: &str, file: FileStateV4) -> FileState {
-        let mut file = FileState::from(file);
+        let conflict = self.conflicts.get(key).cloned().unwrap_or_default();
+        let mut file = FileState { conflict, ..file.into() };
         if let Some(source) = &mut file.source {
             source.relation = match &self.copy_sources {
                 None => Relation::Unknown,

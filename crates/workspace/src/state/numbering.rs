@@ -118,9 +118,13 @@ impl State {
     }
 
     /// Records that the pending save is stored as `change`, which now stands for its predecessors.
-    pub fn record_saved_change(&self, update: &mut Update, change: ChangeId) -> Result<()> {
-        let (mut numbering, predecessors) =
-            (self.get_numbering()?, self.get_or_default(setting::PENDING_PREDECESSORS)?);
+    pub fn record_saved_change(
+        &self,
+        update: &mut Update,
+        change: ChangeId,
+        predecessors: &[ChangeId],
+    ) -> Result<()> {
+        let mut numbering = self.get_numbering()?;
         numbering.unnumbered.retain(|id| !predecessors.contains(id) && *id != change);
         numbering.unnumbered.push(change);
         numbering.number.has_later_changes = true;

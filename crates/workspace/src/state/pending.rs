@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{SaveEntry, SaveRequest, Version, VersionReference};
 use deltastore_model::limits::PARENT_COUNT_MAX;
-use deltastore_model::{ContentHash, Origin, VersionId};
+use deltastore_model::{ChangeId, LockRequestId, OperationMark, Origin, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::transfer::Transfer;
 use crate::state::file::{Base, FileState, FileValue, Head};
+use crate::state::locks::HeldLocks;
 use crate::working_copy::LocalFile;
 
 /// The keys that a save has yet to check for the conflicts which no single file's heads show.
@@ -20,30 +21,15 @@ pub struct PendingChecks {
     pub renamed_keys: BTreeSet<String>,
 }
 
+/// The changes to the working files that a command has begun.
+#[derive(Default, Serialize, Deserialize)]
+pub struct PendingWrites {
+    pub writes: Vec<PendingWrite>,
+    pub renames: Vec<PendingRename>,
+}
+
 /// The key of a file, its state after a write, and the value that the write gives it.
 pub type PendingWrite = (String, FileState, Option<FileValue>);
-
-/// A merge that is not saved yet, and may have conflict markers.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct MarkedMerge {
-    /// Whether it is known to be written, so that a file without markers is a decision.
-    pub is_written: bool,
-    /// The heads that the text merges. A head that arrives later is not among them.
-    pub heads: Vec<Head>,
-    /// The hash of the text, if it has only lines of saved versions and so may be replaced.
-    pub replaceable_hash: Option<ContentHash>,
-}
-
-/// What the merge of heads in a working file started from.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub struct MergeSource {
-    /// The version that the text before the merge derives from.
-    pub origin: Option<Head>,
-    /// The text before the merge, if that wrote conflict markers.
-    pub text: Option<Vec<u8>>,
-    /// The hash of the merged text, before any edit of its conflict markers.
-    pub merged_hash: ContentHash,
-}
 
 /// A file with several deletions among its heads, which may be renames to different paths.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -110,18 +96,31 @@ pub struct PendingEntry {
     pub local: Option<LocalFile>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// A change whose outcome is not recorded yet, with all that its retry repeats.
+#[derive(Default, Serialize, Deserialize)]
 pub struct PendingSave {
     pub idempotency_key: String,
     pub message: String,
     pub keeps_open: bool,
     pub entries: Vec<PendingEntry>,
+    /// By key, the last grant of each file as the save was planned. It ends no later one. `None` if those
+    /// are unknown.
+    pub grants: Option<BTreeMap<String, LockRequestId>>,
+    pub predecessors: Vec<ChangeId>,
+    pub mark: Option<OperationMark>,
 }
 
 impl PendingSave {
     pub fn new(message: &str, keeps_open: bool, entries: Vec<PendingEntry>) -> Self {
         let idempotency_key = deltastore_client::create_idempotency_key();
-        Self { idempotency_key, message: message.into(), keeps_open, entries }
+        Self { idempotency_key, message: message.into(), keeps_open, entries, ..Self::default() }
+    }
+
+    /// Returns the keys of the `locks` that this save ends if it arrives.
+    pub fn list_ending_locks(&self, locks: &HeldLocks) -> BTreeSet<String> {
+        let grants = self.grants.iter().flatten();
+        let current = grants.filter(|(key, id)| locks.get_last_grant(key) == Some(**id));
+        current.map(|(key, _)| key.clone()).collect()
     }
 
     pub fn create_request(&self, entries: Vec<SaveEntry>) -> SaveRequest {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use deltastore_client::Result;
-use deltastore_model::{ChangeId, LockRequestId, VersionId};
+use deltastore_model::VersionId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -12,10 +12,9 @@ use crate::selection::Selection;
 use crate::state::file::FileValue;
 use crate::state::locks::{HeldLocks, LockHolder};
 use crate::state::numbering::{Checkpoint, Numbering};
-use crate::state::operations::Operations;
 use crate::state::pending::{
-    ConcurrentDeletions, MarkedMerge, MergeSource, PendingChecks, PendingLock, PendingRename,
-    PendingSave, PendingTransfer, PendingWrite, RetainedFile,
+    ConcurrentDeletions, PendingChecks, PendingLock, PendingSave, PendingTransfer, PendingWrites,
+    RetainedFile,
 };
 use crate::state::pins::{Pin, Pins};
 use crate::state::sentinels::Sentinel;
@@ -76,32 +75,21 @@ pub const PINS: Setting<Pins> = Setting::new("\0pins");
 pub const PINNED_IGNORE_FILES: Setting<Vec<(Pin, Vec<PatternFile>)>> =
     Setting::new("\0pinned_ignore_files");
 pub const NUMBERING: Setting<Numbering> = Setting::new("\0numbering");
-/// By key.
-pub const CONFLICT_MARKERS: Setting<BTreeMap<String, MarkedMerge>> =
-    Setting::new("\0conflict_markers");
-/// By key. An entry applies only while `CONFLICT_MARKERS` has heads for its key.
-pub const MERGE_SOURCES: Setting<BTreeMap<String, MergeSource>> = Setting::new("\0merge_sources");
-/// By key, the heads that were shown while the working file existed. Only a later removal of that
-/// file is a decision against them.
-pub const SHOWN_FILES: Setting<BTreeMap<String, BTreeSet<VersionId>>> =
-    Setting::new("\0shown_files");
+/// Present once a command has written a merge. Another program may copy its conflict markers anywhere.
+pub const HAS_MERGED: Setting<bool> = Setting::new("\0has_merged");
 /// The key and the parent of the working file that `resolve --into` replaces with someone else's edit,
 /// and the value of that edit.
 pub const REPLACED_HEAD: Setting<(String, VersionId, FileValue)> = Setting::new("\0replaced_head");
 /// By key.
 pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
     Setting::new("\0concurrent_deletions");
-pub const OPERATIONS: Setting<Operations> = Setting::new("\0operations");
+/// The id and the paths of each save that lacks its last change.
+pub const UNFINISHED_SAVES: Setting<Vec<(String, Selection)>> = Setting::new("\0unfinished_saves");
 pub const PENDING_CHECKS: Setting<PendingChecks> = Setting::new("\0pending_checks");
 pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
-pub const PENDING_PREDECESSORS: Setting<Vec<ChangeId>> = Setting::new("\0pending_predecessors");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
-/// By key, the last grant of each file of the pending save as that was planned. It ends no later one.
-pub const PENDING_GRANTS: Setting<BTreeMap<String, LockRequestId>> =
-    Setting::new("\0pending_grants");
 pub const PENDING_TRANSFER: Setting<PendingTransfer> = Setting::new("\0pending_transfer");
-pub const PENDING_WRITES: Setting<Vec<PendingWrite>> = Setting::new("\0pending_writes");
-pub const PENDING_RENAMES: Setting<Vec<PendingRename>> = Setting::new("\0pending_renames");
+pub const PENDING_WRITES: Setting<PendingWrites> = Setting::new("\0pending_writes");
 
 /// The names on disk that differ from a version's although the user did not rename them, by key.
 /// The key of a directory ends with `/`. `None` stands for any name, until the entry is created.
@@ -175,9 +163,7 @@ impl State {
 
     /// Returns the keys whose locks the pending save ends if it arrives.
     pub fn list_ending_locks(&self) -> Result<BTreeSet<String>> {
-        let (grants, locks) = (self.get_or_default(PENDING_GRANTS)?, self.get_locks()?);
-        let is_current = |(key, id): &(String, _)| locks.get_last_grant(key) == Some(*id);
-        Ok(grants.into_iter().filter(is_current).map(|(key, _)| key).collect())
+        Ok(self.get_or_default(PENDING_SAVE)?.list_ending_locks(&self.get_locks()?))
     }
 
     pub fn get_pins(&self) -> Result<Pins> {

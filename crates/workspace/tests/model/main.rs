@@ -12,6 +12,7 @@ mod checks;
 mod cluster;
 mod faults;
 mod files;
+mod origins;
 mod other_programs;
 mod predecessors;
 mod replacements;

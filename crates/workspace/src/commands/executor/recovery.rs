@@ -13,7 +13,7 @@ use crate::names::is_marker;
 use crate::paths::{join_path, spell_key, split_path};
 use crate::plan::WorkingFile;
 use crate::state::file::FileState;
-use crate::state::pending::{PendingRename, PendingWrite};
+use crate::state::pending::{PendingRename, PendingWrite, PendingWrites};
 use crate::state::{Update, setting};
 use crate::working_copy::locator::Locator;
 use crate::working_copy::{LocalFile, WorkingCopy, get_local_value, sync_ancestors};
@@ -33,20 +33,21 @@ fn list_locations(files: &dyn WorkingCopy, pending: &[PendingWrite]) -> Vec<Stri
 /// Removes the old path of each rename whose new path is among `written`, unless it has changed.
 fn finish_renames(
     workspace: &Workspace,
+    renames: &[PendingRename],
     written: &mut HashMap<String, Option<LocalFile>>,
 ) -> Result<()> {
-    let mut renames = workspace.state.get_or_default(setting::PENDING_RENAMES)?;
+    let mut renames = Vec::from_iter(renames);
     renames.retain(|rename| {
         written.contains_key(&rename.new_key) && !written.contains_key(&rename.old_key)
     });
     sync_ancestors(&*workspace.files, renames.iter().map(|rename| &*rename.new_key))?;
     for PendingRename { old_key, old_value, .. } in renames {
         let old =
-            observe_keys(workspace, [&*old_key]).ok().and_then(|mut files| files.pop()?.local);
+            observe_keys(workspace, [&**old_key]).ok().and_then(|mut files| files.pop()?.local);
         if old
-            .is_some_and(|old| old.value == old_value && workspace.files.remove_file(&old).is_ok())
+            .is_some_and(|old| old.value == *old_value && workspace.files.remove_file(&old).is_ok())
         {
-            written.insert(old_key, None);
+            written.insert(old_key.clone(), None);
         }
     }
     Ok(())
@@ -82,7 +83,7 @@ fn find_written_files(
 
 /// Records the writes that an interrupted command completed. A snapshot learns those of the running one.
 pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
-    let (pending, mut update) =
+    let (PendingWrites { writes: pending, renames: pending_renames }, mut update) =
         (workspace.state.get_or_default(setting::PENDING_WRITES)?, Update::default());
     if !workspace.is_snapshot {
         workspace.files.recover_files(&list_locations(&*workspace.files, &pending))?;
@@ -93,15 +94,15 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
     }
     let (mut written, keys) =
         (find_written_files(workspace, &pending)?, pending.iter().map(|write| &*write.0));
-    let renames = workspace.state.get_or_default(setting::PENDING_RENAMES)?;
-    let renames = Vec::from_iter(renames.iter().map(|rename| (&*rename.old_key, &*rename.new_key)));
+    let renames =
+        Vec::from_iter(pending_renames.iter().map(|rename| (&*rename.old_key, &*rename.new_key)));
     // The removal of a marker always counts as written, even if its new directory was not created.
     let unfinished =
         renames.iter().filter(|(old, new)| is_marker(old) && !written.contains_key(*new));
     let kept_markers: HashSet<_> = unfinished.map(|(old, _)| *old).collect();
     written.retain(|key, _| !kept_markers.contains(&**key));
     if !workspace.is_snapshot {
-        finish_renames(workspace, &mut written)?;
+        finish_renames(workspace, &pending_renames, &mut written)?;
         sync_ancestors(&*workspace.files, keys.clone())?;
     }
     for (key, target, value) in &pending {
@@ -111,6 +112,13 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
                 key,
                 &FileState { stat: local.and_then(LocalFile::get_reliable_stat), ..target.clone() },
             );
+        } else if target.get_merge().is_some()
+            && let Ok(mut files) = observe_keys(workspace, [&**key])
+            && let Some(WorkingFile { mut file, local: Some(_), .. }) = files.pop()
+        {
+            // The user may have edited the merge since it was written.
+            file.conflict.merge.get_or_insert_default();
+            update.put_file(key, &file);
         }
     }
     workspace.state.commit_update(update)?;
@@ -122,11 +130,6 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
         .filter(|key| !kept_markers.contains(key) && !matches!(written.get(*key), Some(Some(_))))
         .collect();
     let mut update = Update::default();
-    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-        // A merge that was written earlier has been replaced.
-        marked.retain(|key, merge| !(merge.is_written && written.contains_key(key)));
-        marked.iter_mut().for_each(|(key, merge)| merge.is_written |= written.contains_key(key));
-    })?;
     // An alias that cannot be renamed stays, and the next sync reports it.
     finish_writes(workspace, &mut update, &absent_keys, &mut Applied::default())?;
     workspace.state.commit_update(update)

@@ -18,10 +18,32 @@ use crate::plan::resolve::{
 use crate::remote::depot::Depot;
 use crate::report::{Conflict, SaveReport};
 use crate::selection::Selection;
-use crate::state::file::{Head, has_content};
-use crate::state::{Update, setting};
+use crate::state::Update;
+use crate::state::file::{Head, HeadsByKey, has_content, is_conflict};
 use crate::working_copy::scan::scan_files;
 use crate::workspace::Workspace;
+
+/// Refuses each file of `shown` whose unreported heads would become parents, and reports those.
+pub fn check_reported(
+    workspace: &Workspace,
+    shown: &HeadsByKey,
+    report: &mut SaveReport,
+) -> Result<()> {
+    for key in shown.keys() {
+        let file = workspace.state.find_file(key, key)?;
+        if file.conflict.is_unreported
+            && (is_conflict(&file.shown_heads)
+                || observe_keys(workspace, [&**key])?[0].has_unsaved_work())
+        {
+            report.conflicts.push(Conflict::new(&file.path, &file.shown_heads, file.get_base_id()));
+            report.add_refusal(
+                &file.path,
+                "`sync` did not list its heads. Look at them, and run the command again.",
+            );
+        }
+    }
+    Ok(())
+}
 
 /// Runs the checks of `save` on `keys`, except that for conflict markers, and returns the files with
 /// unsaved work.
@@ -56,10 +78,9 @@ pub async fn check_working_files(
         return Ok(());
     }
     let unsaved_keys = BTreeSet::from_iter(unsaved.iter().map(|working| &working.key));
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     for WorkingFile { key, file, local } in files {
         if local.is_some()
-            && !(file.is_tracked() || unsaved_keys.contains(key) || marked.contains_key(key))
+            && !(file.is_tracked() || unsaved_keys.contains(key) || file.get_merge().is_some())
         {
             report.add_refusal(
                 &file.path,
@@ -141,17 +162,16 @@ pub async fn check_absent_files(
     is_forced: bool,
     report: &mut SaveReport,
 ) -> Result<()> {
-    let shown_files = workspace.state.get_or_default(setting::SHOWN_FILES)?;
     let is_deleted = |working: &&WorkingFile| {
         is_deletion_of_edit(working) || (working.local.is_none() && !working.is_new())
     };
     for working @ WorkingFile { key, file, .. } in files.iter().filter(is_deleted) {
-        check_deletion(working, shown_files.get(key))?;
+        check_deletion(working)?;
         let has_deletion = file.shown_heads.iter().any(|head| head.base.value.is_none());
         let head_ids = Vec::from_iter(collect_head_ids(&file.shown_heads));
         if has_deletion
             && is_deletion_of_edit(working)
-            && !depot.find_new_paths(key, &head_ids).await?.paths.is_empty()
+            && !depot.find_new_paths(key, &head_ids, None).await?.paths.is_empty()
         {
             report
                 .add_refusal(&file.path, "Deleting it would drop an edit that its new path lacks.");

@@ -1,12 +1,11 @@
 //! Showing the user the heads that a later `resolve` may merge.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use deltastore_client::{Result, Version};
-use deltastore_model::ErrorCode;
+use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::commit_files;
-use crate::commands::resolve::unreported::remove_reported_keys;
 use crate::plan::collision::{find_collisions, report_collisions};
 use crate::plan::history::{collect_ancestors, names_base};
 use crate::plan::resolve::collect_head_ids;
@@ -14,8 +13,9 @@ use crate::remote::depot::Depot;
 use crate::remote::{limit_wait, map_concurrently};
 use crate::report::Conflict;
 use crate::selection::Selection;
+use crate::state::conflict::ConflictRecord;
 use crate::state::file::{FileState, is_conflict};
-use crate::state::{Update, setting};
+use crate::state::{State, Update};
 use crate::working_copy::locator::Locator;
 use crate::workspace::Workspace;
 
@@ -52,34 +52,25 @@ pub async fn show_conflicts(
     report_collisions(&workspace.state, &collisions, &all_heads, &mut conflicts).map(|()| conflicts)
 }
 
-/// Records which of `conflicts` have a working file as their heads are shown, and drops the
-/// sources of the merges that have ended.
+/// Records that `conflicts` are reported, and which of them have a working file.
 pub fn record_shown_files<'a>(
     workspace: &mut Workspace,
     conflicts: impl Iterator<Item = &'a Conflict>,
 ) -> Result<()> {
-    let (state, mut locator) = (&workspace.state, Locator::new(&*workspace.files));
-    let find_head_ids =
-        |key: &str| state.find_file(key, key).map(|file| collect_head_ids(&file.shown_heads));
-    let (mut files, mut update) = (BTreeMap::new(), Update::default());
-    for (key, head_ids) in state.get_or_default(setting::SHOWN_FILES)? {
-        if head_ids == find_head_ids(&key)? {
-            files.insert(key, head_ids);
-        }
-    }
+    let (mut locator, mut update) = (Locator::new(&*workspace.files), Update::default());
     let conflicts = Vec::from_iter(conflicts);
-    remove_reported_keys(state, &mut update, &conflicts)?;
-    for key in conflicts.into_iter().map(Conflict::get_key) {
-        let head_ids = find_head_ids(&key)?;
-        if !head_ids.is_empty() && matches!(locator.find_file(&key), Ok(Some(_))) {
-            files.insert(key, head_ids);
+    let keys = BTreeSet::from_iter(conflicts.iter().map(|conflict| conflict.get_key()));
+    let nested_paths = conflicts.iter().flat_map(|conflict| &conflict.nested_paths);
+    for key in &keys | &nested_paths.map(|path| fold_path(path)).collect() {
+        let file = workspace.state.find_file(&key, &key)?;
+        let mut conflict = ConflictRecord { is_unreported: false, ..file.conflict.clone() };
+        if keys.contains(&key) && matches!(locator.find_file(&key), Ok(Some(_))) {
+            conflict.seen_head_ids = collect_head_ids(&file.shown_heads);
+        }
+        if conflict != file.conflict {
+            update.put_file(&key, &FileState { conflict, ..file });
         }
     }
-    state.change_setting(&mut update, setting::SHOWN_FILES, |recorded| *recorded = files)?;
-    let marked = state.get_or_default(setting::CONFLICT_MARKERS)?;
-    state.change_setting(&mut update, setting::MERGE_SOURCES, |sources| {
-        sources.retain(|key, _| marked.contains_key(key))
-    })?;
     workspace.state.commit_update(update)
 }
 
@@ -98,11 +89,16 @@ async fn may_be_reused(depot: &Depot<'_>, key: &str) -> Result<bool> {
 
 /// Sets `moved_to` or `new_paths` of each of `conflicts` that has a deletion which was part of a rename.
 /// That is only a hint, so a failure leaves it out.
-pub async fn find_moves(depot: &Depot<'_>, conflicts: impl Iterator<Item = &mut Conflict>) {
+pub async fn find_moves(
+    state: &State,
+    depot: &Depot<'_>,
+    conflicts: impl Iterator<Item = &mut Conflict>,
+) {
     let find_move = async |conflict: &mut Conflict| {
         let key = conflict.get_key();
         let head_ids = Vec::from_iter(conflict.heads.iter().map(|head| head.id));
-        let mut found = depot.find_new_paths(&key, &head_ids).await?;
+        let parent_id = state.find_file(&key, &key)?.get_base_id();
+        let mut found = depot.find_new_paths(&key, &head_ids, parent_id).await?;
         found.is_ambiguous |= !found.paths.is_empty() && may_be_reused(depot, &key).await?;
         conflict.moved_to = found.get_only_path();
         if found.is_ambiguous && !found.paths.is_empty() {

@@ -1,7 +1,5 @@
 //! Merging the heads of a text file.
 
-use std::collections::BTreeMap;
-
 use deltastore_client::{Result, ignore_error};
 use deltastore_model::{ContentHash, ErrorCode};
 
@@ -11,8 +9,7 @@ use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, list_deleted_edits, read_text};
 use crate::plan::merge_outcome::{MergeOutcome, classify_text};
 use crate::plan::resolve::{
-    create_merge_write, find_decided_heads, find_moved_heads, find_origin, has_changed_value,
-    is_replaceable_merge, list_mergeable_heads,
+    create_merge_write, find_origin, has_changed_value, is_replaceable_merge, list_mergeable_heads,
 };
 use crate::plan::text::{
     MergedText, has_conflict_markers, merge_modes, merge_texts, split_marked_text,
@@ -20,8 +17,8 @@ use crate::plan::text::{
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::report::SaveReport;
+use crate::state::conflict::{MergeSource, WrittenMerge};
 use crate::state::file::{FileMode, FileValue, Head};
-use crate::state::pending::{MarkedMerge, MergeSource};
 use crate::state::setting;
 use crate::workspace::Workspace;
 
@@ -50,6 +47,8 @@ pub struct MergedHeads {
     mode: FileMode,
     /// Whether a text without a base has another mode than `mode`.
     has_mode_conflict: bool,
+    /// Whether `text` has lines of the user that no version has.
+    has_edits: bool,
     ours: Vec<u8>,
     /// The base and theirs of each step.
     steps: Vec<[Vec<u8>; 2]>,
@@ -58,7 +57,14 @@ pub struct MergedHeads {
 /// Merges each of `others`, which is a base, if there is one, and a text, into `ours`.
 fn merge_all((ours, mode): Text, others: Vec<(Option<Text>, Text)>) -> MergedHeads {
     let text = MergedText { bytes: ours.clone(), ..MergedText::default() };
-    let mut merged = MergedHeads { text, mode, has_mode_conflict: false, ours, steps: Vec::new() };
+    let mut merged = MergedHeads {
+        text,
+        mode,
+        has_mode_conflict: false,
+        has_edits: false,
+        ours,
+        steps: Vec::new(),
+    };
     for (base, (theirs, mode)) in others {
         merged.has_mode_conflict |= base.is_none() && mode != merged.mode;
         let (base, base_mode) = base.unwrap_or((Vec::new(), mode));
@@ -171,19 +177,15 @@ pub struct UnsavedMerge {
 pub async fn find_unsaved_merge(
     workspace: &Workspace,
     depot: &Depot<'_>,
-    marked: &BTreeMap<String, MarkedMerge>,
     [old, current]: [&WorkingFile; 2],
 ) -> Result<Option<UnsavedMerge>> {
     // A command moves the record with the file, and another program does not.
-    let find_record = |key| find_moved_heads(marked, &old.key, key).map(|heads| (key, heads));
-    let Some((key, heads)) = find_record(&current.key).or_else(|| find_record(&old.key)) else {
-        return Ok(None);
-    };
-    let source = workspace.state.get_or_default(setting::MERGE_SOURCES)?.remove(key);
+    let merge = current.file.find_merge(&old.key).or(old.file.find_merge(&old.key));
+    let Some(WrittenMerge { heads, source, .. }) = merge.cloned() else { return Ok(None) };
     let working = WorkingFile { local: current.local.clone(), ..old.clone() };
-    let outcome = classify_merge(workspace, depot, &working, heads, source.as_ref()).await?;
+    let outcome = classify_merge(workspace, depot, &working, &heads, source.as_ref()).await?;
     let is_complete = outcome == MergeOutcome::Complete;
-    Ok(Some(UnsavedMerge { heads: heads.into(), source, is_complete }))
+    Ok(Some(UnsavedMerge { heads, source, is_complete }))
 }
 
 /// Classifies `working`, into which `heads` were merged as `source` records.
@@ -214,7 +216,7 @@ async fn classify_result(
 ) -> Result<MergeOutcome> {
     let origin = find_origin(&depot.prefix, &working.file);
     let origin = source.map_or(&origin, |source| &source.origin);
-    let before = match (source.and_then(|source| source.text.clone()), origin) {
+    let before = match (source.and_then(|source| source.text.as_deref().map(Vec::from)), origin) {
         (None, Some(origin)) => {
             let text = read_text(depot, &origin.path, origin.base).await;
             ignore_error(text, ErrorCode::Purged)?.flatten().unwrap_or_default().0
@@ -240,18 +242,19 @@ async fn reopen_merge(
     let Some((bytes, mode)) = read_working_text(workspace, working)? else { return Ok(None) };
     let merged = match source.filter(|source| source.merged_hash == ContentHash::compute(&bytes)) {
         Some(MergeSource { origin, text: Some(text), .. }) => {
-            merge_into_edit(depot, &working.key, ((text.clone(), mode), origin), heads).await?
+            merge_into_edit(depot, &working.key, ((text.to_vec(), mode), origin), heads).await?
         }
         _ => None,
     };
     let split_text =
         || split_marked_text(&bytes).map(|[base, ours, theirs]| (ours, vec![[base, theirs]]));
     let inputs = merged.map(|merged| (merged.ours, merged.steps)).or_else(split_text);
-    let text = MergedText { bytes, has_conflicts: true, ..MergedText::default() };
+    let text = MergedText { bytes, has_conflicts: true };
     Ok(inputs.map(|(ours, steps)| MergedHeads {
         text,
         mode,
         has_mode_conflict: false,
+        has_edits: false,
         ours,
         steps,
     }))
@@ -296,13 +299,16 @@ async fn start_merge(
             .filter(|origin| !lost_parents.contains(&origin.base.id));
         let merged = merge_into_edit(depot, &working.key, (ours.clone(), &origin), heads);
         let Some(mut merged) = merged.await? else { return Ok(None) };
-        merged.text.has_edits = true;
+        merged.has_edits = true;
         (merged, origin, Some(ours))
     } else {
         return Ok(None);
     };
     let merged_hash = ContentHash::compute(&merged.text.bytes);
-    Ok(Some((merged, MergeSource { origin, text: ours.map(|(bytes, _)| bytes), merged_hash })))
+    Ok(Some((
+        merged,
+        MergeSource { origin, text: ours.map(|(bytes, _)| bytes.into()), merged_hash },
+    )))
 }
 
 /// Writes the merge of each of `files` that is text and is not lockable. Adds to `report` the files
@@ -315,20 +321,18 @@ pub async fn merge_files(
     report: &mut SaveReport,
 ) -> Result<()> {
     let (constraints, mut plan) = (load_constraints(workspace)?, Plan::default());
-    let (marked, undecided) = (
-        workspace.state.get_or_default(setting::CONFLICT_MARKERS)?,
-        list_undecided_paths(workspace, &files)?,
-    );
-    let mut sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
+    let undecided = list_undecided_paths(workspace, &files)?;
     for working in files.into_iter().filter(|working| !constraints.is_lockable(&working.key)) {
-        let (key, path, source) = (&working.key, &working.file.path, sources.get(&working.key));
+        let (key, path) = (&working.key, &working.file.path);
+        let WrittenMerge { heads, mut source, .. } =
+            working.file.get_merge().cloned().unwrap_or_default();
         let (merged, heads) = if undecided.contains(path) {
-            let heads = marked.get(key).map(|merge| merge.heads.clone()).unwrap_or_default();
             if options.tool.is_none() || heads.is_empty() {
                 report.overlapping.extend((!options.is_forced).then(|| path.clone()));
                 continue;
             }
-            let Some(mut merged) = reopen_merge(workspace, depot, &working, &heads, source).await?
+            let Some(mut merged) =
+                reopen_merge(workspace, depot, &working, &heads, source.as_ref()).await?
             else {
                 report.add_refusal(
                     path,
@@ -337,10 +341,10 @@ pub async fn merge_files(
                 );
                 continue;
             };
-            merged.text.has_edits = !is_replaceable_merge(&marked, &working);
+            merged.has_edits = !is_replaceable_merge(&working);
             (merged, heads)
-        } else if let Some(heads) = find_decided_heads(&marked, key) {
-            let outcome = classify_merge(workspace, depot, &working, heads, source);
+        } else if working.file.find_merge(key).is_some() {
+            let outcome = classify_merge(workspace, depot, &working, &heads, source.as_ref());
             if !options.is_forced && outcome.await? == MergeOutcome::Incomplete {
                 report.add_refusal(path, INCOMPLETE_MERGE_MESSAGE);
             }
@@ -350,26 +354,26 @@ pub async fn merge_files(
             sides.file.shown_heads.retain(|head| head.base.value.is_some());
             sides.file.shown_heads.extend(list_deleted_edits(depot, &working).await?);
             let heads = sides.file.shown_heads.clone();
-            let Some((merged, source)) = start_merge(workspace, depot, &sides, &heads).await?
-            else {
+            let Some((merged, start)) = start_merge(workspace, depot, &sides, &heads).await? else {
                 continue;
             };
-            sources.insert(key.clone(), source);
+            source = Some(start);
             (merged, heads)
         };
         let tool = options.tool.filter(|_| merged.text.has_conflicts);
         let result = tool.map(|tool| run_tool(tool, path, &merged)).transpose()?.flatten();
-        let (MergedHeads { mut text, mode, has_mode_conflict, .. }, mut is_incomplete) =
-            (merged, false);
+        let (
+            MergedHeads { mut text, mode, has_mode_conflict, mut has_edits, .. },
+            mut is_incomplete,
+        ) = (merged, false);
         let had_conflicts = text.has_conflicts;
         if let Some(bytes) = result {
-            let outcome = classify_result(depot, &working, &bytes, &heads, sources.get(key)).await;
+            let outcome = classify_result(depot, &working, &bytes, &heads, source.as_ref()).await;
             // After a failed read the result is still written, and the next command classifies it.
             is_incomplete = !options.is_forced
                 && !outcome.is_ok_and(|outcome| outcome != MergeOutcome::Incomplete);
-            let has_conflicts = has_conflict_markers(&bytes);
-            let has_edits = text.has_edits || bytes != text.bytes;
-            text = MergedText { bytes, has_conflicts, has_edits, ..text };
+            has_edits |= bytes != text.bytes;
+            text = MergedText { has_conflicts: has_conflict_markers(&bytes), bytes };
         }
         if has_mode_conflict && !options.is_forced {
             report.add_refusal(path, MODE_CONFLICT_MESSAGE);
@@ -380,16 +384,17 @@ pub async fn merge_files(
             report.add_refusal(path, INCOMPLETE_MERGE_MESSAGE);
         } else {
             report.merged.push(path.clone());
-            if let Some(source) = sources.get_mut(key) {
+            if let Some(source) = &mut source {
                 source.text.take_if(|_| !had_conflicts);
                 source.merged_hash = ContentHash::compute(&text.bytes);
             }
         }
         report.updated.extend(working.file.is_open.then(|| path.clone()));
-        plan.writes.push(create_merge_write(working, MergedText { heads, ..text }, mode));
+        let replaceable_hash = (!has_edits).then(|| ContentHash::compute(&text.bytes));
+        let merge = WrittenMerge { heads, replaceable_hash, source };
+        plan.writes.push(create_merge_write(working, text, mode, merge));
     }
     if !plan.writes.is_empty() {
-        plan.update.put_setting(setting::MERGE_SOURCES, &sources);
         report.failures = execute_plan(workspace, Some(depot), plan).await?.failures;
     }
     Ok(())

@@ -17,9 +17,8 @@ use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
 use crate::report::{Conflict, SaveReport};
 use crate::selection::Selection;
+use crate::state::conflict::MergeSource;
 use crate::state::file::{FileState, Head, HeadsByKey, is_conflict};
-use crate::state::pending::MergeSource;
-use crate::state::setting;
 use crate::workspace::Workspace;
 
 /// Returns the heads that this workspace may not know at, above and below its new files.
@@ -160,7 +159,6 @@ async fn complete_merges(
     depot: &Depot<'_>,
     unsaved: &mut [WorkingFile],
 ) -> Result<Vec<(String, FileState)>> {
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     let (mut copies, mut changed) = (HashMap::<_, Vec<_>>::new(), Vec::new());
     for (index, working) in unsaved.iter().enumerate().filter(|(_, w)| w.local.is_some()) {
         if let Some(source) = &working.file.source {
@@ -174,7 +172,7 @@ async fn complete_merges(
             Some(indexes) => indexes[0],
             None => old_index,
         };
-        match find_unsaved_merge(workspace, depot, &marked, [old, &unsaved[index]]).await? {
+        match find_unsaved_merge(workspace, depot, [old, &unsaved[index]]).await? {
             Some(UnsavedMerge { heads, is_complete: true, .. }) => {
                 let others =
                     heads.iter().map(|head| head.base.id).filter(|id| Some(*id) != base_id);

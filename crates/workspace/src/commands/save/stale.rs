@@ -20,10 +20,10 @@ use crate::plan::WorkingFile;
 use crate::plan::save::list_saved_renames;
 use crate::plan::text::split_marked_text;
 use crate::remote::depot::Depot;
+use crate::state::Update;
 use crate::state::file::{Base, FileMode, Source};
 use crate::state::pending::PendingEntry;
 use crate::state::replacements::Replacement;
-use crate::state::{Update, setting};
 use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
 
@@ -52,7 +52,6 @@ pub async fn find_stale_edits(
     let directory = workspace.get_root().join(STATE_DIRECTORY).join("compared");
     // An interrupted command may have left downloads. Creating new ones reports any real fault.
     workspace.files.remove_temporary_directory(&directory);
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
     let moved = unsaved.iter().zip(0..).filter(|(working, _)| !working.is_copy_source());
     let moved_indexes: HashMap<_, _> =
         moved.filter_map(|(working, index)| Some((working.file.get_base_id()?, index))).collect();
@@ -74,7 +73,7 @@ pub async fn find_stale_edits(
         let is_ambiguous = file.source.is_none() && record.has_unsaved_result(&origin.file);
         let named_id =
             named_id.filter(|id| !is_ambiguous || origin.file.get_base_id() != Some(*id));
-        let loaded = match (named_id, marked.get(key)) {
+        let loaded = match (named_id, file.get_merge()) {
             (Some(id), _) => find_named_version(depot, [working, origin], &record, id).await?,
             // A merge of heads was compared before it was written, and has a check of its own.
             (None, Some(merge)) if !merge.heads.is_empty() => None,

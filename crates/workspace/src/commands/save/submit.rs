@@ -75,16 +75,12 @@ fn create_save_entry(
 
 /// Returns the key and the last grant of each lock that `save` can end itself. That spares the
 /// command the two WAN round trips of a release.
-fn select_releases(
-    workspace: &Workspace,
-    save: &PendingSave,
-) -> Result<Vec<(String, LockRequestId)>> {
+fn select_releases(save: &PendingSave) -> Vec<(String, LockRequestId)> {
     let has_later_merge = save.entries.iter().any(|entry| !entry.get_parents(1).is_empty());
     if save.keeps_open || has_later_merge {
-        return Ok(Vec::new());
+        return Vec::new();
     }
-    let grants = workspace.state.get_or_default(setting::PENDING_GRANTS)?;
-    Ok(grants.into_iter().take(RELEASE_COUNT_MAX).collect())
+    save.grants.clone().into_iter().flatten().take(RELEASE_COUNT_MAX).collect()
 }
 
 /// Returns the options that decide whether a lock refuses a save of `workspace`.
@@ -112,17 +108,16 @@ async fn send_change(
             mark_lost_edit(pending, &mut entry.attributes);
         }
     }
-    if let Some(mark) = workspace.state.get_or_default(setting::OPERATIONS)?.get_mark(save) {
+    if let Some(mark) = save.mark.clone() {
         request.set_operation_mark(mark);
     }
     let is_upload = |(_, entry): &(_, &SaveEntry)| matches!(entry.source, SaveSource::Upload(_));
     let uploads = save.entries.iter().zip(&request.entries).filter(is_upload);
     let upload_bytes = uploads.filter_map(|(entry, _)| Some(entry.value?.content.size)).sum();
-    let (state, prefix) = (&workspace.state, fold_path(workspace.prefix.as_str()));
-    let releases = select_releases(workspace, save)?.into_iter();
-    let predecessors = state.get_or_default(setting::PENDING_PREDECESSORS)?;
+    let prefix = fold_path(workspace.prefix.as_str());
+    let releases = select_releases(save).into_iter();
     let options = CommitOptions {
-        predecessors: split_predecessors(&predecessors).1.into(),
+        predecessors: split_predecessors(&save.predecessors).1.into(),
         releases: releases.map(|(key, grant)| ([&*prefix, &key].concat(), grant)).collect(),
         ..create_lock_options(workspace, is_forced)?
     };
@@ -149,21 +144,20 @@ fn start_flush(workspace: &Workspace, save: &PendingSave) -> impl Future<Output 
 pub async fn submit_change(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
-    save: PendingSave,
+    mut save: PendingSave,
     is_forced: bool,
     report: &mut SaveReport,
 ) -> Result<()> {
     let flush = start_flush(workspace, &save);
     let mut update = Update::default();
-    update.put_setting(setting::PENDING_SAVE, &save);
     let locks = workspace.state.get_locks()?;
     let keys = save.entries.iter().filter(|_| !locks.held.is_empty()).map(|e| fold_path(&e.path));
     let grants = keys.filter_map(|key| locks.get_last_grant(&key).map(|id| (key, id)));
-    update.put_setting(setting::PENDING_GRANTS, &grants.collect());
-    let predecessors = select_predecessors(&workspace.state, depot).await?;
-    update.put_setting(setting::PENDING_PREDECESSORS, &predecessors);
+    save.grants = Some(grants.collect());
+    save.predecessors = select_predecessors(&workspace.state, depot).await?;
+    update.put_setting(setting::PENDING_SAVE, &save);
     workspace.state.commit_update(update)?;
-    let releases = select_releases(workspace, &save)?;
+    let releases = select_releases(&save);
     let result = send_change(workspace, depot, &save, is_forced).await;
     flush.await;
     match result {
@@ -180,7 +174,6 @@ pub async fn submit_change(
 fn discard_pending_save(workspace: &mut Workspace) -> Result<()> {
     let mut update = Update::default();
     update.remove_setting(setting::PENDING_SAVE);
-    update.remove_setting(setting::PENDING_GRANTS);
     workspace.state.commit_update(update)
 }
 
@@ -365,19 +358,20 @@ async fn record_versions(
     workspace
         .state
         .record_moved_keys(&mut update, save.entries.iter().map(|e| fold_path(&e.path)))?;
-    workspace.state.change_setting(&mut update, setting::OPERATIONS, |operations| {
-        operations.record_save(&save)
-    })?;
+    workspace.state.record_mark(&mut update, save.mark.as_ref())?;
     // A lock that was taken after an interruption of the save is for the next edit.
     let mut renewed = BTreeSet::new();
-    if workspace.state.has_setting(setting::PENDING_GRANTS) {
-        let ending = workspace.state.list_ending_locks()?;
-        renewed.extend(
-            workspace.state.get_locks()?.held.into_keys().filter(|key| !ending.contains(key)),
-        );
+    if save.grants.is_some() {
+        let locks = workspace.state.get_locks()?;
+        let ending = save.list_ending_locks(&locks);
+        renewed.extend(locks.held.into_keys().filter(|key| !ending.contains(key)));
     }
     if let Some(saved) = versions.first() {
-        workspace.state.record_saved_change(&mut update, saved.version.change)?;
+        workspace.state.record_saved_change(
+            &mut update,
+            saved.version.change,
+            &save.predecessors,
+        )?;
         let Version { path, id, time, .. } = &saved.version;
         let sentinel = Sentinel {
             key: workspace.prefix.get_key(path),
@@ -385,9 +379,6 @@ async fn record_versions(
             time_us: time.as_microsecond(),
         };
         workspace.state.add_saved_sentinel(&mut update, sentinel)?;
-        workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-            marked.retain(|key, _| save.entries.iter().all(|entry| fold_path(&entry.path) != *key))
-        })?;
         workspace.state.change_setting(&mut update, setting::LOCKS, |locks| {
             // The lock of a renamed file has moved with it.
             let moved = list_saved_renames(&workspace.prefix, &save.entries).into_iter();
@@ -432,7 +423,6 @@ async fn record_versions(
     }
     record_aliases(workspace, &mut update, &[])?;
     update.remove_setting(setting::PENDING_SAVE);
-    update.remove_setting(setting::PENDING_GRANTS);
     // If a power loss undoes this, the next command finds the pending save stored.
     workspace.state.commit_deferred(update)
 }

@@ -98,37 +98,31 @@ pub async fn commit_losses(
     depot: &Depot<'_>,
     changed: Vec<(String, FileState)>,
 ) -> Result<bool> {
-    let has_changed = forget_lost_merges(workspace, depot).await? || !changed.is_empty();
-    commit_lost_files(workspace, changed).map(|()| has_changed)
+    let has_changed = !changed.is_empty();
+    commit_lost_files(workspace, changed)?;
+    Ok(forget_lost_merges(workspace, depot).await? || has_changed)
 }
 
 /// Makes a plain edit of each unsaved merge that includes a version which no site has. Its conflict
 /// markers still stop a save. Returns whether there were any.
 async fn forget_lost_merges(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<bool> {
-    let marked = workspace.state.get_or_default(setting::CONFLICT_MARKERS)?;
-    let sources = workspace.state.get_or_default(setting::MERGE_SOURCES)?;
-    let merges = marked.iter().filter(|(_, merge)| !merge.heads.is_empty());
-    let versions = merges.flat_map(|(key, merge)| {
-        let origin = sources.get(key).and_then(|source| source.origin.as_ref());
-        merge.heads.iter().chain(origin).map(move |head| (key, head))
-    });
-    let find_lost_key = async |(key, head): (&String, &Head)| {
-        let head_key = fold_path(&head.path);
-        let is_stored = depot.look_up_version(&head_key, head.base.id, SHORT_LOOKUP_TIMEOUT).await;
-        Ok(matches!(is_stored, Ok(false)).then(|| key.clone()))
+    let is_lost = async |head: &Head| {
+        let key = fold_path(&head.path);
+        Ok(matches!(
+            depot.look_up_version(&key, head.base.id, SHORT_LOOKUP_TIMEOUT).await,
+            Ok(false)
+        ))
     };
-    let lost_keys =
-        Vec::from_iter(map_concurrently(versions, find_lost_key).await?.into_iter().flatten());
-    if lost_keys.is_empty() {
-        return Ok(false);
-    }
+    let check_file = async |(key, mut file): (String, FileState)| {
+        let merge = file.conflict.merge.replace(Box::default()).unwrap_or_default();
+        let origin = merge.source.and_then(|source| source.origin);
+        let losses = map_concurrently(merge.heads.iter().chain(&origin), is_lost).await?;
+        Ok(losses.contains(&true).then_some((key, file)))
+    };
+    let files = map_concurrently(workspace.state.list_merged_files()?, check_file).await?;
     let mut update = Update::default();
-    workspace.state.change_setting(&mut update, setting::CONFLICT_MARKERS, |marked| {
-        for (_, merge) in marked.iter_mut().filter(|(key, _)| lost_keys.contains(key)) {
-            (merge.heads, merge.replaceable_hash) = (Vec::new(), None);
-        }
-    })?;
-    workspace.state.commit_update(update).map(|()| true)
+    files.iter().flatten().for_each(|(key, file)| update.put_file(key, file));
+    workspace.state.commit_update(update).map(|()| files.iter().any(Option::is_some))
 }
 
 /// Checks the parent of each file in `heads` before the file is replaced. `needs_check` tells

@@ -13,6 +13,7 @@ use crate::plan::text::MergedText;
 use crate::plan::tree::TreeEntry;
 use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
+use crate::state::conflict::WrittenMerge;
 use crate::state::file::{FileState, FileValue, Source};
 
 /// Returns the file and the directories of `path` that `new_path` spells otherwise, each with its new name.
@@ -65,7 +66,9 @@ impl WorkingMerge {
                 self.texts.get(&index).cloned().ok_or_else(|| working.create_unsaved_error())?
             }
         };
-        Ok(create_merge_write(working, text, value.mode))
+        let merge =
+            WrittenMerge { replaceable_hash: Some(value.content.hash), ..Default::default() };
+        Ok(create_merge_write(working, text, value.mode, merge))
     }
 
     /// Returns the plan that gives each file the entry at its index in `results`. A path that one file

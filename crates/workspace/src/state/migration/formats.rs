@@ -3,15 +3,15 @@
 use std::sync::Arc;
 
 use deltastore_client::{FileStat, VersionReference};
-use deltastore_model::{ChangeId, Content, ContentHash, StorageKey, VersionId};
+use deltastore_model::{ChangeId, Content, ContentHash, OperationMark, StorageKey, VersionId};
 use serde::Deserialize;
 
+use crate::selection::Selection;
+use crate::state::conflict::{MergeSource, WrittenMerge};
 use crate::state::file::{
     Base, EarlierBase, FileMode, FileState, FileValue, Head, Relation, Source,
 };
-use crate::state::pending::{
-    ConcurrentDeletions, MarkedMerge, MergeSource, PendingEntry, PendingSave,
-};
+use crate::state::pending::{ConcurrentDeletions, PendingEntry, PendingSave};
 use crate::state::replacements::Replacement;
 
 fn convert_items<Old: Into<New>, New>(items: Vec<Old>) -> Vec<New> {
@@ -131,6 +131,7 @@ impl From<FileStateV4> for FileState {
             is_open: file.is_open,
             is_removed: file.is_removed,
             earlier_bases: file.earlier_bases.into_iter().map(convert_earlier).collect(),
+            conflict: Default::default(),
         }
     }
 }
@@ -157,22 +158,33 @@ impl From<ReplacementV4> for Replacement {
 }
 
 #[derive(Deserialize)]
-pub struct MarkedMergeV4(bool, Vec<HeadV4>, Option<ContentHash>);
-
-impl From<MarkedMergeV4> for MarkedMerge {
-    fn from(MarkedMergeV4(is_written, heads, replaceable_hash): MarkedMergeV4) -> Self {
-        Self { is_written, heads: convert_items(heads), replaceable_hash }
-    }
+pub struct MarkedMergeV4 {
+    pub is_written: bool,
+    heads: Vec<HeadV4>,
+    replaceable_hash: Option<ContentHash>,
 }
 
 #[derive(Deserialize)]
 pub struct MergeSourceV4(Option<HeadV4>, Option<Vec<u8>>, ContentHash);
 
-impl From<MergeSourceV4> for MergeSource {
-    fn from(MergeSourceV4(origin, text, merged_hash): MergeSourceV4) -> Self {
-        Self { origin: origin.map(Into::into), text, merged_hash }
+impl MarkedMergeV4 {
+    pub fn convert(self, source: Option<MergeSourceV4>) -> WrittenMerge {
+        let convert_source = |MergeSourceV4(origin, text, merged_hash)| MergeSource {
+            origin: origin.map(Into::into),
+            text: text.map(Into::into),
+            merged_hash,
+        };
+        let source = source.filter(|_| !self.heads.is_empty()).map(convert_source);
+        WrittenMerge {
+            heads: convert_items(self.heads),
+            replaceable_hash: self.replaceable_hash,
+            source,
+        }
     }
 }
+
+/// The unfinished saves, and the idempotency key and the mark of the latest change that has one.
+pub type OperationsV4 = (Vec<(String, Selection)>, Option<(String, OperationMark)>);
 
 #[derive(Deserialize)]
 pub struct ConcurrentDeletionsV4(Vec<HeadV4>, Vec<String>);
@@ -206,6 +218,12 @@ pub struct PendingSaveV4(String, String, bool, Vec<PendingEntryV4>);
 
 impl From<PendingSaveV4> for PendingSave {
     fn from(PendingSaveV4(idempotency_key, message, keeps_open, entries): PendingSaveV4) -> Self {
-        Self { idempotency_key, message, keeps_open, entries: convert_items(entries) }
+        Self {
+            idempotency_key,
+            message,
+            keeps_open,
+            entries: convert_items(entries),
+            ..Self::default()
+        }
     }
 }
