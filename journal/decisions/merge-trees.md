@@ -83,6 +83,7 @@ new path, merges, fetches the texts, applies the policy, and writes each path on
 | `revert` is a merge. | It writes recorded bases at their own paths. Its code is in which unsaved files it may drop. |
 | `resolve` is a fold of merges. | Its heads have one path, so the merge would add only the mode and the case. Its code is in what history says of a working file that equals a head or a parent, which three values cannot show. Reasoned, not built. |
 | Ids end all inference. | In histories without origins the model gave one file two ids in 2 of about 210 seeds, both with `resolve --into`. A rename beside a new file at its old path is a copy and an edit there. So `find_continuing_copy`, `may_be_reused`, the match by hash after a deletion, and the search through the histories of copied branches stay. |
+| A version replaces its parent if their ids differ. | That rule lost lines in 2 of 3,000 seeds, after passing 6,000. One of a file's two names can be moved over the other, and then is no edit of it although both have one id. The origin decides, and `Ancestry` keeps its inference for versions without one. |
 | The crate shrinks to 14,000 lines. | It did not shrink. The inference that ids replace was about 700 lines, and the merge's adapter, the origins and the migration are more. |
 
 ### Origins

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use deltastore_client::{Version, list_predecessors};
-use deltastore_model::{VersionId, fold_path};
+use deltastore_model::{Origin, VersionId, fold_path};
 
 use crate::plan::lost_versions::is_lost_edit;
 use crate::state::file::{FileState, FileValue, Head};
@@ -35,25 +35,49 @@ impl Ancestry {
         }
         history.retain(|version| !version.deleted);
         let versions: HashMap<_, _> = history.iter().map(|version| (version.id, version)).collect();
-        let (mut ancestry, mut moves) = (Self::default(), Vec::new());
-        for version in &history {
-            let mut ids = list_predecessors(version);
-            if let Some(source_id) = find_other_source(version) {
-                let has_file_id = |id| versions.get(id).map(|v| v.file_id == version.file_id);
-                let parent = version.parents.first();
-                if parent.and_then(has_file_id) == Some(false) && versions.contains_key(&source_id)
-                {
-                    ids = vec![source_id];
+        let predecessors = history.iter().map(|version| (version.id, list_predecessors(version)));
+        let mut ancestry = Self { predecessors: predecessors.collect(), ..Self::default() };
+        let copies: HashSet<_> =
+            history.iter().filter_map(|v| Some((v.change, v.copied_from.as_ref()?.id))).collect();
+        // Without an origin, a copy of another path replaces its parent. Unless its change moves that
+        // parent away, two kinds are edits of it instead: a move onto an earlier content of the same file,
+        // as by `resolve --into`, and an exact copy of a relative, as by `undo` or `cherry-pick`.
+        let infer_replacement = |version: &Version| {
+            let source = versions.get(&find_other_source(version)?)?;
+            let parent = versions.get(version.parents.first()?)?;
+            let is_edit = match ended.get(&(version.change, source.id)) {
+                Some(ids) => (ancestry.collect_ancestors(ids).iter())
+                    .any(|id| versions.get(id).is_some_and(|other| other.hash == parent.hash)),
+                None => {
+                    let [left, right] =
+                        [parent, source].map(|v| ancestry.collect_ancestors(&[v.id]));
+                    source.hash == version.hash
+                        && left.intersection(&right).any(|id| versions.contains_key(id))
                 }
-                // A rename has one source, so the end of its old path has the heads that it merges.
-                let moved_ids = ended.get(&(version.change, source_id));
-                ids.extend(moved_ids.into_iter().flatten());
-                moves.extend(parent.and_then(|id| versions.get(id)).zip(moved_ids));
-                if moved_ids.is_none() && has_file_id(&source_id) != Some(true) {
-                    ancestry.copy_ids.insert(version.id);
-                }
+            };
+            Some(copies.contains(&(version.change, parent.id)) || !is_edit)
+        };
+        let replaces_parents = |version: &Version| match version.origin {
+            Some(origin) => matches!(origin, Origin::New | Origin::Rename | Origin::Copy),
+            None => infer_replacement(version) == Some(true),
+        };
+        let (replacements, mut moves) =
+            (Vec::from_iter(history.iter().map(replaces_parents)), Vec::new());
+        for (version, is_replacement) in history.iter().zip(replacements) {
+            let ids = ancestry.predecessors.entry(version.id).or_default();
+            if is_replacement {
+                *ids = Vec::from_iter(version.copied_from.as_ref().map(|source| source.id));
             }
-            ancestry.predecessors.insert(version.id, ids);
+            let Some(source_id) = find_other_source(version) else { continue };
+            // A rename has one source, so the end of its old path has the heads that it merges.
+            let moved_ids = ended.get(&(version.change, source_id));
+            ids.extend(moved_ids.into_iter().flatten());
+            moves.extend(version.parents.first().and_then(|id| versions.get(id)).zip(moved_ids));
+            let has_source_id =
+                versions.get(&source_id).is_some_and(|s| s.file_id == version.file_id);
+            if moved_ids.is_none() && !has_source_id {
+                ancestry.copy_ids.insert(version.id);
+            }
         }
         for (parent, moved_ids) in moves {
             let ancestors = ancestry.collect_ancestors(moved_ids);
