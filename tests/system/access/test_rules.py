@@ -4,6 +4,8 @@ import asyncio
 import json
 from pathlib import Path
 
+import pytest
+
 from access.helpers import connect_client, create_rule, edit_access
 from access.test_revocations import wipe_cluster
 from cluster import Client, Cluster, build_target, gather_results
@@ -119,15 +121,16 @@ async def test_absent_site_is_named_and_blocks_only_a_branch_with_denied_files()
         assert len((await run_cli(admin, "access", "list"))["rules"]) == 1
 
 
-async def test_node_that_was_down_during_a_branch_serves_none_of_its_denied_files() -> None:
+@pytest.mark.parametrize("is_paused", [False, True], ids=["killed", "paused"])
+async def test_node_that_missed_a_branch_serves_none_of_its_denied_files(is_paused: bool) -> None:
     async with open_dev(nodes=3) as cluster:
         admin, absent = cluster.nodes[0].client, cluster.nodes[-1]
         kim = connect_client(await create_user(admin, "kim", read=[""]), absent)
         await admin.save_file(SECRET, b"plan")
         await edit_access(admin, create_rule("deny", "kim", "game/main/props/secret"))
-        cluster.kill_nodes([absent])
+        (cluster.pause_nodes if is_paused else cluster.kill_nodes)([absent])
         await run_cli(admin, "branch", "create", "game/main", "game/next")
-        cluster.restart_nodes([absent])
+        (cluster.resume_nodes if is_paused else cluster.restart_nodes)([absent])
         assert (await kim.read_file(SECRET.replace("main", "next"))).status == 403
 
 
