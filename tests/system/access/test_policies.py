@@ -127,3 +127,17 @@ async def test_only_the_force_group_passes_a_lock_and_its_save_is_shown_as_force
         assert [version.get("forced", False) for version in log] == [True, False]
         changes = (await run_cli(admin, "changes", paths[0]))["changes"]
         assert [change["forced"] for change in changes] == [True, False]
+
+
+async def test_branch_brings_no_unchecked_files_under_a_policy() -> None:
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        kim = await create_user(admin, "kim", write=["game"])
+        await kim.save_file("game/scratch/large", b"12")
+        for prefix in ("game/main", "game/release"):
+            await run_cli(admin, "policy", "set", prefix, "--size-max", "1")
+        branch = ("branch", "create", "game/scratch")
+        refusal = await run_cli(kim, *branch, "game/main/tools", expected_status=1)
+        assert "size_max" in refusal["message"] and await admin.list_head_ids("game/main/") == {}
+        await run_cli(kim, *branch, "game/release")
+        await run_cli(admin, *branch, "game/main/tools")

@@ -170,6 +170,28 @@ impl Policies {
         }
     }
 
+    /// Refuses a branch that would bring unchecked files under a rule for paths or sizes. Such a rule
+    /// may be above both directories, or at `destination`, where it is meant for later saves.
+    pub fn check_branch(&self, source: &FilePath, destination: &FilePath) -> Result<()> {
+        let (source_key, destination_key) = (source.get_folded(), destination.get_folded());
+        for (key, policy) in &self.0 {
+            let SubmitRules { path_pattern, size_max, .. } = &policy.rules;
+            let rule =
+                path_pattern.as_ref().map(|_| "path_pattern").or(size_max.map(|_| "size_max"));
+            if let Some(rule) = rule
+                && key != destination_key
+                && covers_path(key, destination_key)
+                && !covers_path(key, source_key)
+            {
+                let violation = format_args!("the files of source={source:?} would bypass {rule}");
+                return Err(
+                    policy.create_refusal(violation, "copy them, or ask an admin for the branch")
+                );
+            }
+        }
+        Ok(())
+    }
+
     fn find_lock_rule(&self, path: &FilePath) -> Option<(&Policy, &Regex)> {
         let rule = self.find_rule(path, |policy| policy.lock_pattern.as_ref());
         rule.filter(|(_, pattern)| pattern.is_match(path.get_folded()))

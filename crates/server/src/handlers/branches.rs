@@ -37,6 +37,9 @@ pub async fn create_branch(call: &mut Call) -> HandlerResult {
         takes_newest: body.takes_newest,
     };
     request.validate()?;
+    if !call.principal.identity.grant.admin {
+        call.access.rule_set.policies.check_branch(&request.source, &request.destination)?;
+    }
     let (node, registration) =
         (&call.service.node, register_branch(call, &request.source, &request.destination));
     let (prepared, ()) =
