@@ -7,10 +7,12 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 ## Decisions
 
 - [Certificates, token records and alerts](decisions/access-and-alerts.md)
+- [Groups, access rules and submit policies](decisions/access-rules.md)
 - [Throttling repair and handoff](decisions/background-throttle.md)
 - [Backup and restore](decisions/backup.md)
 - [Base selection and recompression](decisions/base-selection.md)
 - [The benchmark and the fault harness](decisions/benchmark-design.md)
+- [The Blender add-on](decisions/blender-add-on.md)
 - [Cached heads](decisions/cached-heads.md)
 - [The catalog's records and keys](decisions/catalog-layout.md)
 - [Converting only the streams that changed](decisions/changed-streams.md)
@@ -48,6 +50,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [What the manual contains](decisions/manual.md)
 - [Membership: intermediate epochs instead of a committed epoch](decisions/membership.md)
 - [One merge of trees](decisions/merge-trees.md)
+- [A read-only mount that the kernel serves by itself](decisions/mount.md)
 - [Splitting `Node` into components](decisions/node-components.md)
 - [One round for a save, and pushing a delta while it is made](decisions/one-round-saves.md)
 - [One stream for a save](decisions/one-stream.md)

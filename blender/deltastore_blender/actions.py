@@ -1,0 +1,167 @@
+"""The jobs of the add-on. See `jobs` for their form."""
+
+import os
+from collections.abc import Generator
+from pathlib import Path
+
+import bpy
+
+from . import open_file
+from .commands import CommandError, Json, Result
+from .jobs import Steps
+from .open_file import OpenFile
+
+HISTORY_LENGTH = 20
+
+
+def reload_scene(file: OpenFile, discards_edits: bool = False) -> None:
+    """The user may have opened another file or edited this one while the commands ran."""
+    if file is not open_file.current:
+        return
+    if not file.get_location().exists():
+        raise CommandError("The file was moved or deleted. This scene is only in memory now.")
+    has_edits = bpy.data.is_dirty or any(image.is_dirty for image in bpy.data.images)
+    if has_edits and not discards_edits:
+        file.notice = "Files have changed. The scene was not reloaded, because it has edits."
+    else:
+        bpy.ops.wm.open_mainfile(filepath=str(file.get_location()), load_ui=False)
+
+
+def identify_scene(file: OpenFile) -> Steps:
+    """Find the version that the scene derives from."""
+    file.status = (yield ["status", "--", file.path]).document
+    if file.stamp is not None:
+        is_base = file.read_stamp() == file.stamp and file.status.get("files") == []
+        file.loaded_id = file.get_base_id() if is_base else file.read_recorded_id()
+    if file.loaded_id:
+        file.write_record()
+
+
+def refresh_status(file: OpenFile) -> Steps:
+    file.status = (yield ["status", "--remote", "--", file.path]).get_report()
+    if file.get_base_id():
+        log = yield ["log", f"--limit={HISTORY_LENGTH}", "--", file.path]
+        file.versions = log.get_report()["versions"]
+
+
+def mark_file(file: OpenFile) -> Generator[list[str], Result, Json]:
+    was_open = bool(file.status.get("open") or file.status.get("locked"))
+    result = yield ["edit", "--accept-update", "--", file.path]
+    if result.document.get("updated"):
+        # The scene is no newer than the version that was replaced.
+        file.loaded_id = file.loaded_id or file.get_base_id()
+    file.owns_mark |= not was_open
+    yield from refresh_status(file)
+    if result.document.get("error") == "locked" and file.list_other_locks():
+        raise CommandError(f"{file.list_other_locks()[0]['user']} has locked this file.")
+    return result.get_report()
+
+
+def lock_file(file: OpenFile) -> Steps:
+    if (yield from mark_file(file))["updated"]:
+        reload_scene(file)
+
+
+def open_scene(file: OpenFile, locks: bool) -> Steps:
+    """Lock the file, unless it is new or pinned, or someone else has it."""
+    yield from refresh_status(file)
+    is_taken = any(not lock["shared"] for lock in file.list_other_locks())
+    is_pinned = file.status["pin"] or any(entry["pin"] for entry in file.status["path_pins"])
+    if locks and file.get_base_id() and not (is_taken or is_pinned or file.status["open"]):
+        yield from lock_file(file)
+
+
+def close_scene(file: OpenFile) -> Steps:
+    yield ["edit", "--close", "--", file.path]
+
+
+def unlock_file(file: OpenFile) -> Steps:
+    result = yield ["edit", "--close", "--", file.path]
+    yield from refresh_status(file)
+    result.get_report()
+    if file.status["locked"]:
+        raise CommandError("The file stays locked until its changes are saved or discarded.")
+
+
+def list_used_paths(file: OpenFile) -> set[str]:
+    """Return the workspace's textures, libraries and other files that the scene refers to."""
+    locations = (Path(path).resolve() for path in bpy.utils.blend_paths(absolute=True))
+    inside = (location for location in locations if location.is_relative_to(file.root))
+    return {os.path.normcase(location.relative_to(file.root)) for location in inside}
+
+
+def write_scene(file: OpenFile) -> None:
+    if file is not open_file.current:
+        raise CommandError(f"{file.path} was closed before it was saved.")
+    bpy.ops.wm.save_mainfile()
+
+
+def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bool) -> Steps:
+    used_paths = list_used_paths(file) if includes_used else set()
+    if file.get_base_id() and not file.status.get("open"):
+        yield from mark_file(file)
+    write_scene(file)
+    paths = [file.path]
+    if used_paths:
+        changes = (yield ["status"]).get_report()["files"]
+        changed = (change["path"] for change in changes if change["kind"] != "deleted")
+        paths += (path for path in changed if os.path.normcase(path) in used_paths)
+    options = [f"--message={message}", *(["--keep-open"] if keeps_lock else [])]
+    if file.loaded_id:
+        options += [f"--loaded={file.path}={file.loaded_id}"]
+    result = yield ["save", "--save-stale", *options, "--", *paths]
+    for saved in result.document.get("files", []):
+        if saved["path"].casefold() == file.path.casefold():
+            file.loaded_id = saved["id"]
+            file.write_record()
+    if not result.get_report()["changes"]:
+        result.check_success()
+    count = len(result.document["files"])
+    file.notice = f"Saved {count} file{'' if count == 1 else 's'} at two sites."
+    for conflict in result.document["conflicts"]:
+        file.notice += f"\n{conflict['path']} now has a conflict."
+    yield from refresh_status(file)
+
+
+def sync_workspace(file: OpenFile) -> Steps:
+    result = yield ["sync"]
+    report = result.get_report()
+    count = len(report["files"])
+    yield from refresh_status(file)
+    # `sync` leaves a marked file alone.
+    if file.status["open"] and file.status["outdated"] and not file.status["files"]:
+        count += len((yield from mark_file(file))["updated"])
+    file.notice = f"Updated {count} file{'' if count == 1 else 's'}."
+    for entry in report["conflicts"] + report["unsaved"]:
+        file.notice += f"\n{entry['path']} has a conflict, and was not updated."
+    if count or file.is_replaced():
+        reload_scene(file)
+
+
+def replace_file(file: OpenFile, arguments: list[str]) -> Steps:
+    """Run a command that replaces the working file at the user's request, and load the result."""
+    result = yield [*arguments, "--", file.path]
+    yield from refresh_status(file)
+    result.check_success()
+    if file is open_file.current:
+        file.stamp, file.loaded_id = file.read_stamp(), file.get_base_id()
+        file.write_record()
+    reload_scene(file, discards_edits=True)
+
+
+def open_version(file: OpenFile, version_id: str) -> Steps:
+    """Open a version from a temporary file beside the working file, so that relative paths hold."""
+    location = file.get_location()
+    copy = location.with_stem(f"{location.stem} (version {version_id[:8]})")
+    if copy.exists():
+        raise CommandError(f"{copy.name} exists already. Open or rename that file.")
+    try:
+        # An old version may have another path.
+        paths = {version["id"]: version["path"] for version in file.versions}
+        path = paths.get(version_id, file.status["prefix"] + file.path)
+        (yield ["get", f"--version={version_id}", f"--output={copy}", "--", path]).check_success()
+        if file is open_file.current:
+            open_file.old_version = (copy, location)
+            bpy.ops.wm.open_mainfile(filepath=str(copy), load_ui=False)
+    finally:
+        copy.unlink(missing_ok=True)

@@ -1,0 +1,119 @@
+"""Follows the files that Blender loads and writes."""
+
+import json
+import time
+from pathlib import Path
+from typing import Any
+
+import bpy
+
+from . import actions, jobs, open_file
+from .open_file import FileStamp, OpenFile
+from .preferences import get_preferences
+
+# Blender recovers an autosave under the name of the working file, which may have changed since. So the
+# scenes hold the stamp of the file that they are from, except while the user saves them.
+STAMP_PROPERTY = "deltastore_stamp"
+
+load_start_ns = 0
+
+
+def list_local_scenes() -> list[Any]:
+    return [scene for scene in bpy.data.scenes if scene.library is None]
+
+
+def set_scene_stamps(stamp: FileStamp | None) -> None:
+    for scene in list_local_scenes():
+        scene[STAMP_PROPERTY] = json.dumps(stamp)
+
+
+def switch_file(file: OpenFile | None) -> None:
+    previous, open_file.current = open_file.current, file
+    if previous and file and previous.get_location() == file.get_location():
+        file.owns_mark, file.notice = previous.owns_mark, previous.notice
+    elif previous and previous.owns_mark:
+        jobs.start_job(previous, "Unlocking", actions.close_scene(previous))
+
+
+def read_loaded_stamp(file: OpenFile) -> FileStamp | None:
+    """Return the stamp of the working file that the scene is from, or `None` if that is unknown."""
+    for scene in list_local_scenes():
+        if STAMP_PROPERTY in scene:
+            recovered_stamp: FileStamp | None = json.loads(scene[STAMP_PROPERTY])
+            return recovered_stamp
+    if (stamp := file.read_stamp()) is None:
+        return None
+    stat = file.get_location().stat()
+    return stamp if max(stat.st_mtime_ns, stat.st_ctime_ns) <= load_start_ns else None
+
+
+@bpy.app.handlers.persistent
+def record_load_start(*_: Any) -> None:
+    global load_start_ns
+    load_start_ns = time.time_ns()
+
+
+@bpy.app.handlers.persistent
+def follow_loaded_file(*_: Any) -> None:
+    file = open_file.locate_file(bpy.data.filepath)
+    if open_file.old_version and open_file.old_version[0] == Path(bpy.data.filepath):
+        file = None
+    switch_file(file)
+    if file:
+        file.stamp = read_loaded_stamp(file)
+        set_scene_stamps(file.stamp)
+        jobs.start_job(file, "Opening", actions.identify_scene(file))
+    # A render farm neither locks nor needs the cluster.
+    if file and not bpy.app.background:
+        jobs.start_job(file, "Opening", actions.open_scene(file, get_preferences().locks_on_open))
+
+
+@bpy.app.handlers.persistent
+def remove_scene_stamps(*_: Any) -> None:
+    for scene in list_local_scenes():
+        scene.pop(STAMP_PROPERTY, None)
+
+
+@bpy.app.handlers.persistent
+def follow_written_file(*_: Any) -> None:
+    file, current = open_file.locate_file(bpy.data.filepath), open_file.current
+    if file and current and file.get_location() == current.get_location():
+        file = current
+    else:
+        switch_file(file)
+    if file:
+        file.stamp = file.read_stamp()
+        set_scene_stamps(file.stamp)
+        file.write_record()
+    if file and not bpy.app.background:
+        jobs.start_job(file, "Refreshing", actions.refresh_status(file))
+
+
+def list_handlers() -> list[tuple[list[Any], Any]]:
+    handlers = bpy.app.handlers
+    return [
+        (handlers.load_pre, record_load_start),
+        (handlers.load_post, follow_loaded_file),
+        (handlers.save_pre, remove_scene_stamps),
+        (handlers.save_post, follow_written_file),
+    ]
+
+
+def follow_open_file() -> None:
+    """Adopt a file that was open before the add-on was enabled. Its version is unknown."""
+    if open_file.current is None and (file := open_file.locate_file(bpy.data.filepath)):
+        switch_file(file)
+        jobs.start_job(file, "Refreshing", actions.refresh_status(file))
+
+
+def add_handlers() -> None:
+    for handlers, handler in list_handlers():
+        handlers.append(handler)
+    # `bpy.data` is not available while an add-on is registered.
+    bpy.app.timers.register(follow_open_file)
+
+
+def remove_handlers() -> None:
+    for handlers, handler in list_handlers():
+        handlers.remove(handler)
+    switch_file(None)
