@@ -13,6 +13,7 @@ mod name;
 mod parts;
 mod payload;
 mod push;
+mod push_priority;
 mod read;
 mod receiver;
 mod registry;

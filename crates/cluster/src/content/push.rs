@@ -19,10 +19,11 @@ use tokio::time::{Instant, sleep};
 
 use super::name::{BULK_BYTES_MIN, ContentName};
 use super::payload::{Payload, PayloadLease, Payloads, Prefix, PushEnd, Transfer};
+use super::push_priority::{PushPriorities, PushTarget};
 use super::receiver::{CancelPush, PushChunk};
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge, GaugeGuard};
-use crate::rpc::{Failure, Outcome, Peer, Rpc, View};
+use crate::rpc::{Failure, Outcome, Rpc, View};
 
 const CHUNK_BYTES_MAX: u64 = BULK_BYTES_MIN;
 /// A growing encoding is sent in chunks of at least their greatest length divided by this.
@@ -181,6 +182,8 @@ pub(crate) struct PushSender {
     payloads: Arc<Payloads>,
     #[new(default)]
     memory_bytes: Gauge,
+    #[new(default)]
+    priorities: PushPriorities,
 }
 
 impl PushSender {
@@ -188,16 +191,18 @@ impl PushSender {
     /// the holder at each other site.
     pub(crate) fn start_push(self: &Arc<Self>, view: &View, plan: PushPlan) -> OutgoingPush {
         let (handle, lease) = self.payloads.publish_growing_blob(plan.key);
-        let push_to_site = |site| {
-            let peer = view.find_acting_holder(site, plan.key)?;
-            let name = peer.name.clone();
-            self.executor.spawn_task(self.clone().push_payload(peer, plan, handle));
-            Some(name)
+        let create_local =
+            |peer| PushTarget { site: self.rpc.site_name.clone(), peer, is_primary: true };
+        let targets = match plan.upload {
+            Some(_) => {
+                Vec::from_iter(view.find_acting_holder(view.get_site(), plan.key).map(create_local))
+            }
+            None => self.priorities.list_targets(view, plan.key),
         };
-        let receivers = match plan.upload {
-            Some(_) => Vec::from_iter(push_to_site(view.get_site())),
-            None => view.get_other_active_sites().filter_map(push_to_site).collect(),
-        };
+        let receivers = targets.iter().map(|target| target.peer.name.clone()).collect();
+        for target in targets {
+            self.executor.spawn_task(self.clone().push_payload(target, plan, handle));
+        }
         let (payloads, node) = (self.payloads.clone(), self.rpc.name.clone());
         OutgoingPush { payloads, plan, node, handle, receivers, lease }
     }
@@ -237,9 +242,10 @@ impl PushSender {
         Some(OfferedEncoding { push, name, blob: encoded.blob })
     }
 
-    /// Pushes until `peer` has everything or takes no more, or the payload is released. After a
+    /// Pushes until `target` has everything or takes no more, or the payload is released. After a
     /// failure it continues from the receiver's length, which is 0 after a restart.
-    async fn push_payload(self: Arc<Self>, peer: Arc<Peer>, plan: PushPlan, handle: u64) {
+    async fn push_payload(self: Arc<Self>, target: PushTarget, plan: PushPlan, handle: u64) {
+        let peer = target.peer.clone();
         let Ok(prefixes) = self.payloads.subscribe_to_payload(handle) else { return };
         let (mut offset, mut needs_cancellation) = (Ok(0), true);
         let create_probe = || PushChunk { plan, handle, offset: 0, bytes: Bytes::new(), end: None };
@@ -250,7 +256,9 @@ impl PushSender {
         }
         while prefixes.get_open_value().is_some() {
             let outcome = match offset {
-                Ok(offset) => self.push_chunks(&peer, plan, handle, prefixes.clone(), offset).await,
+                Ok(offset) => {
+                    self.push_chunks(&target, plan, handle, prefixes.clone(), offset).await
+                }
                 Err(failure) => Err(failure),
             };
             match outcome {
@@ -274,12 +282,13 @@ impl PushSender {
     /// Returns whether the end was sent, which it is not if the payload was released.
     async fn push_chunks(
         self: &Arc<Self>,
-        peer: &Arc<Peer>,
+        target: &PushTarget,
         plan: PushPlan,
         handle: u64,
         prefixes: watch::Receiver<Prefix>,
         start: u64,
     ) -> Outcome<bool> {
+        let peer = &target.peer;
         let chunk_bytes = plan.size.div_ceil(4).clamp(1, CHUNK_BYTES_MAX);
         let chunks = stream::unfold(Some((prefixes, start)), move |state| async move {
             let (mut prefixes, offset) = state?;
@@ -288,7 +297,9 @@ impl PushSender {
         });
         let send_chunk = |(blob, offset, length, end): (Blob, u64, u64, Option<PushEnd>)| {
             let (pushes, peer) = (self.clone(), peer.clone());
+            let guard = self.priorities.begin_chunk(target);
             self.executor.run_parallel(async move {
+                let _guard = guard;
                 let is_short = blob.is_in_memory();
                 let read = move |pushes: &Self| {
                     pushes.store.check_result(blob.read_bytes(offset, length as _))
@@ -308,9 +319,10 @@ impl PushSender {
         let (mut chunks, mut calls) = (std::pin::pin!(chunks.fuse()), FuturesUnordered::new());
         let mut window = CHUNK_WINDOW_MIN;
         loop {
+            let open_window = self.priorities.limit_window(target, window);
             let (is_last, latency) = tokio::select! {
                 biased;
-                Some(chunk) = chunks.next(), if calls.len() < window => {
+                Some(chunk) = chunks.next(), if calls.len() < open_window => {
                     calls.push(send_chunk(chunk));
                     continue;
                 }
@@ -320,9 +332,13 @@ impl PushSender {
             if is_last {
                 return Ok(true);
             }
+            let is_full = calls.len() + 1 >= window;
+            if is_full && open_window == window {
+                self.priorities.record_rate(target, window, latency);
+            }
             if latency > CHUNK_ROUND_TRIP_COUNT * peer.get_round_trip() {
                 window = CHUNK_WINDOW_MIN.max(window - 1);
-            } else if calls.len() + 1 >= window {
+            } else if is_full {
                 window = CHUNK_WINDOW_MAX.min(window + 1);
             }
             self.payloads.renew_payload(handle);

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use deltastore_delta::Encoding;
 use deltastore_model::{Content, ContentHash};
 use deltastore_runtime::watch;
+use deltastore_scheduler::JobContext;
 use deltastore_store::{
     Blob, CheckedBase, Confirmation, ContentStore, Encoded, IncomingEncoding, IncomingRebuild,
 };
@@ -104,7 +105,9 @@ impl Request for PushChunk {
     fn is_bulk(&self) -> bool {
         let is_delta =
             self.plan.base.is_some() && self.plan.upload.is_none_or(|upload| !upload.is_raw);
-        !is_delta || self.offset >= INTERACTIVE_SAVE_BYTES_MAX
+        let is_short =
+            JobContext::get_current().get_size().max(self.plan.size) <= INTERACTIVE_SAVE_BYTES_MAX;
+        !(is_delta || is_short) || self.offset >= INTERACTIVE_SAVE_BYTES_MAX
     }
 
     fn get_work_bytes(&self) -> u64 {

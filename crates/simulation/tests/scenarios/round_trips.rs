@@ -1,8 +1,10 @@
-//! The number of WAN round trips that a save takes.
+//! The WAN round trips and transfers that a save waits for.
 
 use deltastore_model::FilePath;
 use deltastore_simulation::random::draw_bytes;
-use deltastore_simulation::{IntentEntry, IntentOptions, NamedBase, get_elapsed_time};
+use deltastore_simulation::{
+    IntentEntry, IntentOptions, NamedBase, get_elapsed_time, run_scenario,
+};
 
 use crate::support::*;
 
@@ -32,4 +34,29 @@ fn change_whose_contents_build_on_each_other_takes_one_round_trip() {
             assert!(duration_ms < duration_ms_max, "duration_ms={duration_ms}");
         }
     });
+}
+
+#[test]
+fn first_version_waits_for_one_transfer_even_if_the_preferred_site_is_cut() {
+    const SIZE: usize = 16_000_000;
+    const TRANSFER_MS: u128 = 640;
+    let report = run_scenario(0, &[1, 1, 1], async |world| {
+        world.set_wan_delay_ms(15);
+        world.set_wan_bytes_per_s(Some(25_000_000));
+        world.wait_until_settled().await;
+        let measure_save_ms = async || {
+            let (intent, start_time) =
+                (create_intent(&world, None, draw_bytes(SIZE)), get_elapsed_time());
+            attempt_save(&world, "a1", &intent).await.unwrap();
+            (get_elapsed_time() - start_time).as_millis()
+        };
+        let duration_ms = measure_save_ms().await;
+        assert!(duration_ms < TRANSFER_MS * 3 / 2, "duration_ms={duration_ms}");
+        world.wait_until_settled().await;
+        // The simulated link also carries the window of the chunks that the cut discards.
+        let _isolation = isolate_site(&world, "b");
+        let duration_ms = measure_save_ms().await;
+        assert!(duration_ms < TRANSFER_MS * 5 / 2, "duration_ms={duration_ms}");
+    });
+    assert_eq!(report.violation, None);
 }
