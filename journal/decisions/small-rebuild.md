@@ -1,0 +1,27 @@
+# Rebuilding small contents
+
+**Problem.** A node fetched contents of about 400 stored bytes at 40 Mbit/s. The goal is 400, which is 125,000 contents a second.
+
+Half of the node's processor time was in the kernel, switching threads: each insert was a job of its own. And 12 batches with requests of 256 contents
+allow 38,000 contents a second across 80 ms, whatever the processors do.
+
+## Changes
+
+- Up to 32 small contents are inserted in one job. It stops at a failure, since a later content may be a delta against that one.
+- Up to 32 batches run at a time if the further ones are of tiny contents, and a request names 512. Larger contents keep 12, for which the behavior on slow links was tuned.
+- Repair asked each local node in turn to export each content. It now asks all at once for their keys. The benchmark has one local peer, and does not show that gain.
+
+They were measured only together. `experiments/failover/rebuild.py 400000`, release builds, alternately, on 32 cores with a load average of 80 to 100:
+
+| 199,125 contents | Mbit/s | processor µs for each content: there; at the others |
+|---|--:|--:|
+| before | 28, 36, 38 | 181, 155, 153; 20 to 22 |
+| after | 54, 58, 58 | 94, 83, 85; 17 to 18 |
+
+Another run, of 74,532 contents, reached 82 Mbit/s with 50 µs. **The goal is missed.** On an idle machine it was not measured.
+
+## What remains
+
+A quarter of the time is still thread switches, probably at the store's writer lock: every insert takes it, writes its record with a system call, and then reads it back.
+On a busy machine its holder is often preempted. The next step is an append of many records under one lock, with one write. The rest of the profile is flat.
+Repair also fills the cache of heads with contents that nobody is editing.
