@@ -33,7 +33,7 @@ fn hide_unreadable_paths(call: &Call, mut status: StatusReply) -> StatusReply {
 
 pub async fn get_status(call: &mut Call) -> HandlerResult {
     call.principal.check_status()?;
-    reply_json(&describe_node(&call.service))
+    reply_json(&hide_unreadable_paths(call, describe_node(&call.service)))
 }
 
 pub fn check_health(service: &Service) -> HandlerResult {
