@@ -112,7 +112,8 @@ pub fn prefetch_after_read<S: Source>(
     let read_count = listing.read_count.fetch_add(1, Relaxed) + 1;
     contents.prefetch_files(select_files(&listing, inode.number, read_count.min(STEP_COUNT_MAX)));
     // A program that has read more than half of a directory is taken to scan the tree.
-    if read_count != listing.file_count / 2 + 1 {
+    // An update may have removed the open file, and all others.
+    if listing.file_count == 0 || read_count != listing.file_count / 2 + 1 {
         return;
     }
     let step_count = listing.file_count.div_ceil(STEP_FILE_COUNT).min(STEP_COUNT_MAX);

@@ -128,6 +128,21 @@ async def test_open_files_and_directories_stay_right_across_an_update(cluster, t
             assert (build / "large").read_bytes() == new["large"]
 
 
+async def test_an_open_file_outlives_all_files_of_its_directory(cluster, tmp_path):
+    admin, root = cluster.nodes[0].client, tmp_path / "mount"
+    files = {"directory/file": b"old", "directory/nested/file": b""}
+    workspace = await create_workspace(admin, "emptied", tmp_path / "workspace", files)
+    await save_workspace(admin, workspace)
+    await run_cli(admin, "rm", "directory/file", cwd=workspace)
+    await save_workspace(admin, workspace)
+    async with open_mount(admin, "emptied", root, "--change", "1") as mount:
+        with (root / "directory/file").open("rb") as file:
+            await mount.update_tree()
+            assert os.listdir(root / "directory") == ["nested"]
+            assert file.read() == b"old"
+        assert "panicked" not in mount.read_log()
+
+
 async def test_a_conflict_is_an_io_error_with_a_logged_cause(cluster, tmp_path):
     admin, root = cluster.nodes[0].client, tmp_path / "mount"
     heads = [await admin.save_file("conflict/heads", content) for content in (b"", b"2")]
