@@ -38,8 +38,7 @@ impl PendingKey {
         }
         let mut key = String::new();
         file.read_to_string(&mut key).ok().filter(|&length| length > 0)?;
-        // 0.3.0 appended NUL after an unknown outcome.
-        Some(Self { key: key.trim_end_matches('\0').into(), path, _lock: file })
+        Some(Self { key, path, _lock: file })
     }
 
     /// Stores `key` durably. The file is locked before another command can find it.

@@ -48,20 +48,8 @@ impl PutArguments {
     /// Returns an id that a repetition of this command for the same `hash` has too, with or without
     /// `--force`.
     fn compute_command_id(&self, hash: ContentHash) -> String {
-        self.hash_command(false, hash)
-    }
-
-    /// Takes over a key that 0.3.0 has left. That recorded only the `size` of the input, so the key is
-    /// no proof of a repetition. A version's id covers its content, so only equal bytes match it.
-    fn find_legacy_key(&self, directory: &Path, size: u64) -> Option<PendingKey> {
-        let find_key =
-            |force| PendingKey::find_abandoned(directory, &self.hash_command(force, size));
-        find_key(false).or_else(|| find_key(true))
-    }
-
-    fn hash_command(&self, force: bool, input: impl std::fmt::Display) -> String {
-        let arguments = Self { force, ..self.clone() };
-        let identity = format!("{:?} {arguments:?} {input}", std::env::current_dir().ok());
+        let arguments = Self { force: false, ..self.clone() };
+        let identity = format!("{:?} {arguments:?} {hash}", std::env::current_dir().ok());
         format!("{:.32}", ContentHash::compute(identity.as_bytes()))
     }
 
@@ -187,17 +175,15 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
     let mut pending =
         directory.and_then(|directory| PendingKey::find_abandoned(directory, &command_id));
     let is_repeated = pending.is_some();
-    let legacy = directory.and_then(|directory| arguments.find_legacy_key(directory, size));
-    let key = (pending.as_ref().or(legacy.as_ref()).map(|pending| pending.key.clone()))
+    let key = (pending.as_ref().map(|pending| pending.key.clone()))
         .or_else(|| arguments.idempotency_key.clone())
         .unwrap_or_else(create_idempotency_key);
-    let legacy = legacy.filter(|legacy| legacy.key == key);
 
     let saving = async {
         if arguments.requires_new_file()
             && !is_repeated
             && let Some(error) = find_existence_error(&client, &path).await?
-            && !((arguments.idempotency_key.is_some() || legacy.is_some())
+            && !(arguments.idempotency_key.is_some()
                 && is_root_stored(&client, &path, content, &arguments.message, &key).await?)
         {
             return Err(error);
@@ -247,10 +233,7 @@ pub async fn put_file(arguments: PutArguments, context: &Context) -> anyhow::Res
             Err(ErrorCode::OutcomeUnknown.with_message(message).into())
         }
         result => {
-            pending
-                .into_iter()
-                .chain(legacy.filter(|_| result.is_ok()))
-                .for_each(PendingKey::remove);
+            pending.into_iter().for_each(PendingKey::remove);
             result
         }
     }

@@ -56,7 +56,7 @@ pub struct TransportOptions {
     /// Limits what this node sends to all other sites together. Like the delay, it is 0, which is no
     /// limit, except in development clusters.
     pub emulated_wan_mbit_s: u64,
-    /// Has no effect. A node of version 0.1.0 that set it must still start.
+    /// Has no effect. A `node.toml` that 0.1.0 wrote can have it, and must still open.
     #[serde(skip_serializing)]
     pub restarts_bbr: bool,
 }
