@@ -69,14 +69,17 @@ impl Context {
         document: &impl Serialize,
         write_text: impl FnOnce(&mut String),
     ) -> anyhow::Result<bool> {
-        let mut text = String::new();
+        let (mut stdout, mut text) = (io::BufWriter::new(io::stdout().lock()), String::new());
+        let mut result = Ok(());
         if self.json {
-            text = serde_json::to_string(document)? + "\n";
+            // The document of a large clone would not fit in memory.
+            result = serde_json::to_writer(&mut stdout, document).map_err(io::Error::from);
+            text.push('\n');
         } else {
             write_text(&mut text);
         }
-        let mut stdout = io::stdout().lock();
-        match stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()) {
+        match result.and_then(|()| stdout.write_all(text.as_bytes())).and_then(|()| stdout.flush())
+        {
             // A reader such as `head` has all that it needs.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
             result => Ok(result.map(|()| true)?),

@@ -94,7 +94,7 @@ pub(crate) fn get_prefix_route(prefix: &PathPrefix) -> Route<'_> {
     prefix.get_depot().map_or(Route::Any, Route::Catalog)
 }
 
-fn restore_head_messages(files: &mut [ListedFile]) {
+pub(crate) fn restore_head_messages(files: &mut [ListedFile]) {
     api::restore_messages(files.iter_mut().flat_map(|file| &mut file.heads));
 }
 

@@ -10,7 +10,7 @@ use deltastore_model::{ChangeId, ErrorCode, PathPrefix};
 use futures::future::try_join_all;
 use hyper::Method;
 
-use crate::catalog::get_prefix_route;
+use crate::catalog::{get_prefix_route, restore_head_messages};
 use crate::client::check_result_count;
 use crate::transport::Request;
 use crate::{Changes, Client, DepotPosition, Result, Version, ignore_error};
@@ -53,7 +53,10 @@ impl Client {
             feeds.into_iter().chain(request.feeds[first.feeds.len()..].iter().map(create_start));
         let finish_feed = async |(feed, page): (&FeedPosition, Option<FeedReply>)| {
             let Some(page) = page else { return Ok(None) };
-            let changes = self.finish_feed(&feed.prefix, page).await;
+            let changes = match feed.includes.is_empty() {
+                true => self.finish_feed(&feed.prefix, page).await,
+                false => self.finish_partial_feed(feed, page).await,
+            };
             ignore_error(changes, ErrorCode::InvalidRequest).map(Option::flatten)
         };
         let feeds = try_join_all(request.feeds.iter().zip(pages).map(finish_feed)).await?;
@@ -71,6 +74,29 @@ impl Client {
             numbered.extend(self.send_poll(&create_request(ids)).await?.numbered);
         }
         Ok(DepotState { identity, continuity, position, numbered, feeds, heads })
+    }
+
+    /// Like `finish_feed`, for a feed with `includes`, which only a poll accepts.
+    async fn finish_partial_feed(
+        &self,
+        feed: &FeedPosition,
+        mut page: FeedReply,
+    ) -> Result<Option<Changes>> {
+        while page.has_more {
+            let request = PollRequest {
+                prefix: feed.prefix.clone(),
+                keeps_position: true,
+                feeds: vec![FeedPosition { cursor: page.cursor, ..feed.clone() }],
+                ..PollRequest::default()
+            };
+            let Some(mut next) = self.send_poll(&request).await?.feeds.pop().flatten() else {
+                return Ok(None);
+            };
+            restore_head_messages(&mut next.files);
+            page.files.append(&mut next.files);
+            page = FeedReply { files: page.files, ..next };
+        }
+        self.finish_feed(&feed.prefix, page).await
     }
 
     async fn send_poll(&self, body: &PollRequest) -> Result<PollReply> {

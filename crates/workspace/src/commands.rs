@@ -31,7 +31,7 @@ pub use self::save::{SaveOptions, StalePolicy, save_files};
 pub use self::status::{fetch_status, get_status, list_ignored_paths};
 pub use self::sync::target::SyncTarget;
 pub use self::sync::{SyncOptions, sync_files};
-pub use self::tag::{check_omitted_files, create_tag_request, list_versions};
+pub use self::tag::{add_tag_files, check_omitted_files, create_tag_request};
 pub use self::transfer::{check_removal, copy_path, move_path, remove_paths};
 pub use crate::remote::locks::end_locks_anywhere;
 pub use crate::working_copy::wildcards::expand_wildcards;

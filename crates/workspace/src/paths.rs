@@ -29,6 +29,17 @@ pub fn list_directories(key: &str) -> impl DoubleEndedIterator<Item = &str> {
     key.match_indices('/').map(|(index, _)| &key[..index])
 }
 
+/// Returns the longest prefix of all `keys`, which are in order.
+pub fn find_common_prefix<'a>(
+    keys: impl IntoIterator<Item = &'a String, IntoIter: DoubleEndedIterator>,
+) -> &'a str {
+    let mut keys = keys.into_iter();
+    let Some(first) = keys.next() else { return "" };
+    let pairs = first.chars().zip(keys.next_back().unwrap_or(first).chars());
+    let shared = pairs.take_while(|(left, right)| left == right);
+    &first[..shared.map(|(character, _)| character.len_utf8()).sum()]
+}
+
 /// Returns `text` as one argument of a suggested shell command.
 pub fn quote_argument(text: &str) -> String {
     if text.chars().all(|character| character.is_alphanumeric() || "._-/".contains(character)) {

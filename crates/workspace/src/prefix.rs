@@ -89,10 +89,10 @@ impl Prefix {
         versions.iter().map(convert_head).collect()
     }
 
-    pub fn index_heads(&self, files: &[ListedFile]) -> HeadsByKey {
+    pub fn index_heads<'a>(&self, files: impl IntoIterator<Item = &'a ListedFile>) -> HeadsByKey {
         let index_file =
             |file: &ListedFile| (self.get_key(&file.path), self.convert_heads(&file.heads));
-        files.iter().map(index_file).collect()
+        files.into_iter().map(index_file).collect()
     }
 
     pub fn describe_lock(&self, lock: Lock) -> FileLock {

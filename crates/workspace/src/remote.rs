@@ -7,6 +7,7 @@ pub(crate) mod locks;
 mod lost_contents;
 mod renames;
 pub(crate) mod rights;
+pub(crate) mod trees;
 
 use std::fs::File;
 use std::io;
@@ -18,13 +19,14 @@ use bytes::Bytes;
 use deltastore_client::{
     BaseTrial, ChangeDetails, ChangeSelector, CommitOptions, DepotPosition, DepotState, Download,
     FileDifference, FinishDownload, IncompleteTree, ListedFile, Listing, LocalBase, Lock, Result,
-    SaveRequest, SavedVersion, Tag, Version, VersionReference,
+    SaveRequest, SavedVersion, Tag, Tree, TreeSelector, Version, VersionReference,
 };
 use deltastore_model::api::{
     AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
     PatternsReply, PollRequest, ReleaseRequest,
 };
 use deltastore_model::{ContentHash, ErrorCode, FilePath, VersionId};
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
@@ -73,6 +75,19 @@ pub trait Cluster {
         prefix: &str,
         number: u64,
     ) -> Result<Option<IncompleteTree>>;
+    async fn open_tree(&self, prefix: &str, selector: &TreeSelector) -> Result<Tree>;
+    /// Includes the deleted files, and sends no request until it is polled.
+    fn stream_tree(
+        &self,
+        tree: Arc<Tree>,
+        prefix: String,
+    ) -> BoxStream<'static, Result<Vec<ListedFile>>>;
+    async fn list_changed_files(
+        &self,
+        from: &Tree,
+        to: &Tree,
+        prefix: &str,
+    ) -> Result<Vec<ListedFile>>;
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag>;
 
     async fn is_partially_restored(&self) -> Result<bool>;

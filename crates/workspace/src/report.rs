@@ -1,5 +1,7 @@
 //! What workspace commands report. Paths are relative to the workspace root.
 
+mod files;
+
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
@@ -10,6 +12,7 @@ use deltastore_model::{ChangeId, VersionId, fold_path};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
+pub use self::files::FileChanges;
 use crate::plan::sync::ConflictPolicy;
 use crate::state::file::Head;
 use crate::state::pins::Pin;
@@ -208,7 +211,7 @@ pub struct WorkspaceNumber {
     pub has_later_changes: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ChangeKind {
     Added,
@@ -343,7 +346,7 @@ impl SaveReport {
 #[derive(Debug, Default, Serialize)]
 pub struct SyncReport {
     /// The working files that were written or removed.
-    pub files: Vec<FileChange>,
+    pub files: FileChanges,
     pub conflicts: Vec<Conflict>,
     /// The files that were left alone because they hold unsaved work, with the versions they miss.
     pub unsaved: Vec<Conflict>,

@@ -6,6 +6,7 @@ use deltastore_model::fold_path;
 use serde::{Deserialize, Serialize};
 
 use crate::paths::list_directories;
+use crate::paths::{find_common_prefix, join_path};
 
 /// Starts an excluded path in the stored form. No path contains it.
 const EXCLUSION_MARK: char = '\\';
@@ -100,9 +101,7 @@ impl Selection {
 
     /// Returns a prefix of every selected key.
     pub fn get_common_prefix(&self) -> &str {
-        let (Some(first), Some(last)) = (self.keys.first(), self.keys.last()) else { return "" };
-        let pairs = first.chars().zip(last.chars()).take_while(|(left, right)| left == right);
-        &first[..pairs.map(|(character, _)| character.len_utf8()).sum()]
+        find_common_prefix(&self.keys)
     }
 
     /// Returns the selected paths that are `key` or one of its ancestors.
@@ -117,6 +116,13 @@ impl Selection {
         let is_boundary = |path: &&str| self.keys.contains(*path) || self.excluded.contains(*path);
         let innermost = list_directories(key).chain([key]).rfind(is_boundary);
         innermost.map_or(self.has_root(), |path| self.keys.contains(path))
+    }
+
+    /// Returns whether `key` and every path below it are selected.
+    pub fn contains_all(&self, key: &str) -> bool {
+        let prefix = join_path(key, "");
+        let next_excluded = self.excluded.range(prefix.clone()..).next();
+        self.contains(key) && next_excluded.is_none_or(|next| !next.starts_with(&prefix))
     }
 
     /// Returns whether `key` itself was given.

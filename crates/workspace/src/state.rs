@@ -1,5 +1,6 @@
 //! The records in `.deltastore/`: a `FileState` for each file, and the typed settings.
 
+pub(crate) mod checkpoint;
 pub(crate) mod conflict;
 pub(crate) mod file;
 pub(crate) mod indexes;

@@ -117,6 +117,11 @@ pub trait WorkingCopy: Send + Sync {
         Error::from_io(&self.get_path(location), error)
     }
 
+    /// Returns how many files a clone writes between two updates of the state.
+    fn get_batch_file_count(&self) -> usize {
+        16_384
+    }
+
     fn get_read_watch(&self) -> Option<&dyn ReadWatch> {
         None
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 use clap::{Args, Subcommand};
 use deltastore_client::{ChangeSelector, Client, TagSummary, normalize_prefix};
 use deltastore_model::api::TagRequest;
-use deltastore_workspace::{Selection, Workspace, commands};
+use deltastore_workspace::{Remote, Selection, Workspace, commands};
 use serde_json::json;
 
 use super::HeadChoice;
@@ -73,9 +73,11 @@ async fn create_tag(client: &Client, arguments: CreateArguments) -> anyhow::Resu
         let unsaved_count =
             commands::get_status(&mut workspace, &Selection::select_all())?.files.len();
         commands::check_omitted_files(&workspace)?;
-        let tag = client
-            .create_tag_from_tree(&name, request, &commands::list_versions(&workspace)?)
-            .await?;
+        let connection =
+            workspace.connect(Remote { client, start_progress: &|_| Default::default() });
+        let depot = workspace.open_depot(&connection);
+        let request = commands::add_tag_files(&workspace, &depot, request).await?;
+        let tag = client.put_tag(&name, &request).await?;
         if unsaved_count > 0 {
             let files = format_count(unsaved_count, "file");
             print_warning(&format!(

@@ -133,7 +133,7 @@ pub fn print_locks(
 ) -> anyhow::Result<ExitStatus> {
     let printer = &session.printer;
     session.context.print(report, |text| {
-        printer.write_files(text, &report.sync.files, usize::MAX);
+        printer.write_first_files(text, report.sync.files.iterate_resident(), report.sync.files.len());
         printer.write_kept_files(text, &report.sync);
         for (label, paths) in [("locked", &report.locked), ("open", &report.open), ("closed", &report.closed)] {
             printer.write_labeled(text, label, paths);

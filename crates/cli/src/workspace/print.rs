@@ -118,7 +118,19 @@ impl<'a> Printer<'a> {
     }
 
     pub fn write_files(&self, text: &mut String, files: &[FileChange], count_max: usize) {
-        for file in files.iter().take(count_max) {
+        self.write_first_files(text, files.iter().take(count_max), files.len());
+    }
+
+    /// Writes `files`, which are the first of `total_count`.
+    pub(super) fn write_first_files<'f>(
+        &self,
+        text: &mut String,
+        files: impl Iterator<Item = &'f FileChange>,
+        total_count: usize,
+    ) {
+        let mut remaining_count = total_count;
+        for file in files {
+            remaining_count -= 1;
             let kind = match file.kind {
                 ChangeKind::Added => "added",
                 ChangeKind::Modified => "modified",
@@ -129,8 +141,8 @@ impl<'a> Printer<'a> {
             let (path, source) = (self.format_path(&file.path), source.unwrap_or_default());
             write_line(text, &format!("{kind:<9} {id}{path}{source}"));
         }
-        if files.len() > count_max {
-            write_line(text, &format!("... and {} more", files.len() - count_max));
+        if remaining_count > 0 {
+            write_line(text, &format!("... and {remaining_count} more"));
         }
     }
 
@@ -398,7 +410,8 @@ report.suspected.iter().for_each(|file| self.write_heads(text, file, "stale", re
         policy: ConflictPolicy,
     ) -> anyhow::Result<ExitStatus> {
         self.context.print(report, |text| {
-            self.write_files(text, &report.files, LISTED_FILE_COUNT_MAX);
+            let listed = report.files.iterate_resident().take(LISTED_FILE_COUNT_MAX);
+            self.write_first_files(text, listed, report.files.len());
             write_line(text, &format!("Updated {}.", format_count(report.files.len(), "file")));
             write_number(text, report.number);
             self.write_kept_files(text, report);

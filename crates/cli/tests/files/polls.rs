@@ -19,9 +19,13 @@ async fn poll_returns_the_changed_files_their_numbers_and_the_continuity_of_the_
     let listing = client.list_files("art/", &ListOptions::default()).await.unwrap();
     let second = save_file("art/b").await;
     // The feeds exceed one request, and the first cursor is invalid.
-    let feed = FeedPosition { prefix: "art/".into(), cursor: listing.feed_cursor.unwrap() };
+    let cursor = listing.feed_cursor.unwrap();
+    let feed = FeedPosition { prefix: "art/".into(), includes: Vec::new(), cursor };
     let mut feeds = vec![feed; 70];
     feeds[0].cursor = "invalid".into();
+    for (index, name) in [(1, "c"), (2, "B"), (69, "B")] {
+        feeds[index].includes = vec!["art/a".into(), format!("art/{name}")];
+    }
     let (prefix, position) = ("art/".into(), Some(first.clone()));
     let paths = vec!["art/a".into(), "art/absent".into()];
     let mut request = PollRequest { prefix, position, feeds, paths, ..Default::default() };
@@ -29,7 +33,8 @@ async fn poll_returns_the_changed_files_their_numbers_and_the_continuity_of_the_
     assert_eq!((state.continuity, state.position), (Continuity::Intact, Some(second)));
     assert_eq!(state.heads, [Some(listing.files[0].heads.clone()), Some(Vec::new())]);
     assert!(state.feeds[0].is_none());
-    for changes in &state.feeds[1..] {
+    assert!(state.feeds[1].as_ref().unwrap().files.is_empty());
+    for changes in &state.feeds[2..] {
         let [file] = &changes.as_ref().unwrap().files[..] else { panic!("{changes:?}") };
         assert_eq!((file.path.as_str(), &state.numbered), ("art/b", &vec![file.heads[0].change]));
     }

@@ -1,10 +1,9 @@
 //! Syncs to fixed trees and to parts of a tree, where status 0 means exactly that tree.
 
 use std::fs;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use crate::common::proxy::{Proxy, Verdict};
-use crate::common::wait_until;
 use crate::user::{User, list_differences, list_fields, start_pair};
 
 #[test]
@@ -284,15 +283,13 @@ fn a_sync_does_not_split_a_move_by_another_program() {
 }
 
 #[test]
-fn included_directories_are_listed_again_if_their_feeds_cannot_be_read() {
-    static IS_LISTING: AtomicBool = AtomicBool::new(false);
-    static HAS_CURSOR: AtomicBool = AtomicBool::new(false);
+fn included_directories_get_no_part_of_a_change_even_if_their_feed_cannot_be_read() {
     let (cluster, ann, _) = start_pair(&[("a/f", "1"), ("b/f", "1")]);
-    let (url, listing_count) = (cluster.get_urls("a"), AtomicUsize::new(0));
-    // The save arrives between the two listings, and a damaged cursor stands for an expired one.
+    let (url, has_saved) = (cluster.get_urls("a"), AtomicBool::new(false));
+    // The save precedes the listing of only one directory, and a damaged cursor stands for an expired one.
     let save_between_listings = move |line: &str| {
-        if line.starts_with("GET /v1/list") && listing_count.fetch_add(1, Ordering::SeqCst) == 1 {
-            wait_until("the first listing is answered", || HAS_CURSOR.load(Ordering::SeqCst));
+        let is_second = line.starts_with("GET /v1/tree/pages") && line.contains("game%2Fb");
+        if is_second && !has_saved.swap(true, Ordering::SeqCst) {
             ["a/f", "b/f"].iter().for_each(|path| ann.write_file(path, "2"));
             ann.run_json(&["save", "-m", "both"], 0);
         }
@@ -300,11 +297,6 @@ fn included_directories_are_listed_again_if_their_feeds_cannot_be_read() {
     };
     let damage_cursor = |_, chunk: &mut [u8]| {
         let name = b"\"cursor\":\"";
-        HAS_CURSOR.fetch_or(
-            chunk.starts_with(b"HTTP/1.1 200") && IS_LISTING.load(Ordering::SeqCst),
-            Ordering::SeqCst,
-        );
-        IS_LISTING.fetch_or(chunk.starts_with(b"GET /v1/list"), Ordering::SeqCst);
         if let Some(index) = chunk.windows(name.len()).position(|window| window == name) {
             chunk[index + name.len()] = b'!';
         }
@@ -313,6 +305,8 @@ fn included_directories_are_listed_again_if_their_feeds_cannot_be_read() {
     let proxy = Proxy::start_with_filter(&url, save_between_listings, damage_cursor);
     let farm = User::new(&cluster, "a").use_proxy(&proxy);
     farm.run_json(&["clone", "game", ".", "--include", "a", "--include", "b"], 0);
+    assert_eq!(["a/f", "b/f"].map(|path| farm.read_text(path)), ["1"; 2]);
+    farm.run_json(&["sync"], 0);
     assert_eq!(["a/f", "b/f"].map(|path| farm.read_text(path)), ["2"; 2]);
 }
 

@@ -31,6 +31,9 @@ pub struct PollRequest {
 #[serde(deny_unknown_fields)]
 pub struct FeedPosition {
     pub prefix: String,
+    /// Up to 4,096 prefixes. If there are any, the feed has only the files that also have one of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub includes: Vec<String>,
     pub cursor: String,
 }
 

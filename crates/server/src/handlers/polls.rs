@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use deltastore_cluster::FeedPage;
 use deltastore_model::api::*;
-use deltastore_model::{ErrorCode, NumberQuery, NumberedChange, Result};
+use deltastore_model::{ErrorCode, NumberQuery, NumberedChange, PathPrefix, PathRange, Result};
 use futures::future::{OptionFuture, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
@@ -69,9 +69,17 @@ fn select_position(
 
 /// Returns `None` if the cursor has expired, or is not one of this token's part of the prefix.
 async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Option<FeedPage>> {
+    check_batch_size(feed.includes.len())?;
+    let includes = feed.includes.iter().map(|text| PathPrefix::parse(text));
+    let includes = includes.collect::<Result<Vec<_>>>()?;
     let read_page = async {
-        let DepotPrefix { readable_prefix, readable_paths, .. } =
+        let DepotPrefix { readable_prefix, mut readable_paths, .. } =
             DepotPrefix::parse(call, &feed.prefix)?;
+        if !includes.is_empty() {
+            let ranges = includes.iter().map(|prefix| PathRange::for_prefix(prefix.as_str()));
+            readable_paths =
+                ranges.flat_map(|range| readable_paths.intersect_range(&range)).collect();
+        }
         call.read_feed(&readable_prefix, &readable_paths, &feed.cursor, limit).await
     };
     match read_page.await {

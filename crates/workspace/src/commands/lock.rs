@@ -138,7 +138,7 @@ async fn advance_to_grant(
     let replaced = report
         .sync
         .files
-        .iter()
+        .iterate_resident()
         .filter(|file| file.kind != ChangeKind::Added && !file.path.ends_with('/'));
     report.updated = replaced.map(|file| file.path.clone()).collect();
     report.outdated = list_outdated_paths(&workspace.state, depot, files, &granted).await?;

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, HashSet};
 
 use deltastore_client::{Error, Result, TEXT_BYTES_MAX, UploadInput, is_text};
 use deltastore_model::fold_path;
-use rayon::prelude::*;
 
 use crate::commands::patterns::load_inherited_files;
 use crate::commands::transfer::META_SUFFIX;
@@ -21,7 +20,7 @@ use crate::state::setting::PatternFile;
 use crate::state::{State, Update, setting};
 use crate::working_copy::ignore::PATTERN_FILE_BYTES_MAX;
 use crate::working_copy::locator::Locator;
-use crate::working_copy::scan::{Candidate, scan_files};
+use crate::working_copy::scan::{Candidate, map_candidates, scan_files};
 use crate::working_copy::{Hasher, LocalFile, get_local_value, inspect_files};
 use crate::workspace::Workspace;
 
@@ -132,7 +131,7 @@ pub fn find_unsaved_files(
     let inspect = |Candidate { location, file, .. }: &Candidate| {
         location.clone().map(|location| files.inspect_file(location, file, hasher)).transpose()
     };
-    let locals: Vec<_> = candidates.par_iter().map(inspect).collect();
+    let locals = map_candidates(&candidates, inspect);
     let mut unsaved = Vec::new();
     for (candidate, local) in candidates.into_iter().zip(locals) {
         match local {

@@ -95,7 +95,7 @@ pub async fn revert_files(
     keys.retain(is_reverted);
     workspace.state.commit_locks(|locks| keys.iter().for_each(|key| locks.start_release(key)))?;
     update_permissions(workspace, keys.iter().map(String::as_str))?;
-    (report.files, report.failures) = (applied.files, failures);
+    (report.files, report.failures) = (applied.files.into(), failures);
     settle_locks(workspace, depot, &mut report.locks).await;
     Ok(report)
 }
@@ -139,7 +139,7 @@ async fn replace_purged_files(
     if !fetched_keys.is_empty() {
         let selection = fetched_keys.into_iter().collect();
         let synced = update_files(workspace, depot, &selection, &Default::default()).await?;
-        applied.files.extend(synced.files);
+        applied.files.extend(synced.files.iterate_resident().cloned());
         applied.failures.extend(synced.failures);
     }
     Ok(())

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 
 use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
-use rayon::prelude::*;
 
 use crate::commands::held_locks::{partition_locks, recover_locks, settle_locks};
 use crate::commands::lost_versions::check_history;
@@ -18,7 +17,7 @@ use crate::report::{
 use crate::selection::Selection;
 use crate::state::file::{HeadsByKey, is_conflict};
 use crate::state::{State, Update, setting};
-use crate::working_copy::scan::{Candidate, scan_all_entries, scan_files};
+use crate::working_copy::scan::{Candidate, map_candidates, scan_all_entries, scan_files};
 use crate::working_copy::{LocalFile, WorkingCopy, get_local_value};
 use crate::workspace::Workspace;
 
@@ -67,7 +66,7 @@ pub fn list_ignored_paths(workspace: &Workspace, selection: &Selection) -> Resul
 pub fn collect_status(workspace: &mut Workspace, selection: &Selection) -> Result<StatusReport> {
     let scan = scan_files(workspace, selection)?;
     let files = &*workspace.files;
-    let locals: Vec<_> = scan.candidates.par_iter().map(|c| inspect_if_needed(files, c)).collect();
+    let locals = map_candidates(&scan.candidates, |candidate| inspect_if_needed(files, candidate));
     let mut report = StatusReport {
         prefix: workspace.prefix.as_str().to_owned(),
         failures: scan.failures,

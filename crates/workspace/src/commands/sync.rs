@@ -2,12 +2,14 @@
 
 mod includes;
 pub(crate) mod leftovers;
+pub(crate) mod listing;
 mod moves;
 mod obstacles;
 pub(crate) mod target;
 pub(crate) mod verify;
 
 use std::collections::{BTreeSet, HashSet};
+use std::mem::take;
 
 use deltastore_client::{Error, Result};
 
@@ -24,20 +26,24 @@ use crate::commands::sync::leftovers::{
     discard_changes, discard_late_writes, protect_ignored_files, report_blocked_files,
     report_local_changes,
 };
+use crate::commands::sync::listing::{ListingReader, ListingSummary};
 use crate::commands::sync::moves::{find_unrecorded_moves, may_be_moved};
 use crate::commands::sync::obstacles::grant_access;
-use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, fetch_target};
+use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, open_target};
 use crate::commands::sync::verify::{find_rewound_keys, protect_lost_contents, verify_target};
+use crate::names::STATE_DIRECTORY;
 use crate::plan::collision::{Collisions, find_collisions, report_collisions};
 use crate::plan::resolve::list_merged_keys;
 use crate::plan::sync::{ConflictPolicy, SyncPlanner};
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
-use crate::report::{Conflict, Difference, DifferenceKind, SyncReport};
+use crate::report::{Conflict, Difference, DifferenceKind, Failure, FileChanges, SyncReport};
 use crate::selection::Selection;
+use crate::state::checkpoint::{Checkpoint, Deviation};
 use crate::state::file::{FileState, HeadsByKey, has_content, is_conflict};
-use crate::state::numbering::{Checkpoint, Numbering};
+use crate::state::numbering::Numbering;
+use crate::state::sentinels::Sentinel;
 use crate::state::{State, Update, setting};
 use crate::working_copy::inspect_files;
 use crate::working_copy::locator::Locator;
@@ -114,7 +120,7 @@ pub async fn update_files(
     let included = &options.included.clone().map_or_else(|| workspace.state.get_included(), Ok)?;
     let request =
         TargetRequest { selection, included, target: &options.target, needs_all_files: false };
-    let mut target = fetch_target(&workspace.state, depot, &request).await?;
+    let mut target = open_target(&workspace.state, depot, &request).await?;
     if options.included.is_some() {
         check_includes(workspace, depot, included, &target).await?;
     }
@@ -136,7 +142,9 @@ pub async fn update_files(
     if options.is_exact && !options.is_forced {
         protect_ignored_files(workspace, covered)?;
     }
-    let mut report = apply_target(workspace, depot, &request, target, options, update).await?;
+    let files = FileChanges::default();
+    let mut report =
+        apply_target(workspace, depot, &request, target, options, update, files).await?;
     refresh_unsynced_patterns(workspace, depot, selection, &report.conflicts).await?;
     // Only now are the ignore files those of the target. What is discarded may have blocked a file,
     // or hidden others.
@@ -150,11 +158,10 @@ pub async fn update_files(
             is_verified = !has_tag_scope;
             break;
         }
-        let (files, target) =
-            (report.files, fetch_target(&workspace.state, depot, &request).await?);
+        let (target, update) =
+            (open_target(&workspace.state, depot, &request).await?, Update::default());
         report =
-            apply_target(workspace, depot, &request, target, options, Update::default()).await?;
-        report.files.splice(..0, files);
+            apply_target(workspace, depot, &request, target, options, update, report.files).await?;
     }
     report_blocked_files(workspace, &mut report)?;
     if (report.pin.is_some() || options.is_exact) && !is_verified {
@@ -271,13 +278,55 @@ fn plan_files(
     Ok(planner.plan)
 }
 
+/// Writes `heads`, which `ListingReader::take_independent_files` has chosen, and adds them to `files`.
+/// One that fails keeps its heads, so that the end of the sync tries it again and reports it.
+async fn write_batch(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    (scope, target): (&Scope<'_>, &Target),
+    (heads, update): (HeadsByKey, Update),
+    options: &SyncOptions,
+    files: &mut FileChanges,
+) -> Result<()> {
+    let (collisions, rewound_keys, mut report) = Default::default();
+    let mut plan =
+        plan_files(workspace, &heads, &collisions, rewound_keys, options, update, &mut report)?;
+    record_start(workspace, &mut plan.update, scope, target, &heads)?;
+    workspace.state.add_synced_sentinel(
+        &mut plan.update,
+        Sentinel::find_newest(&heads, None),
+        false,
+    )?;
+    drop(heads);
+    let (applied, update) = apply_plan(workspace, Some(depot), plan).await?;
+    workspace.state.commit_deferred(update)?;
+    if let [Failure { path, message }, _, ..] = &applied.failures[..]
+        && applied.files.is_empty()
+        && applied.purged_keys.is_empty()
+    {
+        return Err(Error::Workspace(format!(
+            "{} files in a row failed, such as path={path:?}: {message}; run the command again to continue",
+            applied.failures.len()
+        )));
+    }
+    if !scope.selection.is_all() {
+        // The commands that sync their own files read the list.
+        files.append(applied.files);
+        return Ok(());
+    }
+    let directory = workspace.get_root().join(STATE_DIRECTORY);
+    files.append_batch(applied.files, &directory).map_err(|error| Error::from_io(&directory, error))
+}
+
+/// `files` has the files that the command has changed so far.
 async fn apply_target(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     request: &TargetRequest<'_>,
     mut target: Target,
     options: &SyncOptions,
-    update: Update,
+    mut update: Update,
+    mut files: FileChanges,
 ) -> Result<SyncReport> {
     if target.is_restored {
         workspace.state.commit_broken_log()?;
@@ -287,7 +336,20 @@ async fn apply_target(
         included: request.included,
         readable: &target.readable.clone(),
     };
-    let mut report = complete_target(workspace, scope, &mut target)?;
+    if let Some(included) = &options.included {
+        update.put_setting(setting::INCLUDED, included);
+    }
+    let mut summary = None;
+    if let Some(mut reader) = ListingReader::new(scope, &mut target) {
+        let file_count = workspace.files.get_batch_file_count();
+        while reader.read_files(&workspace.state, &mut target, file_count).await? {
+            let batch = (reader.take_independent_files(workspace, &mut target)?, take(&mut update));
+            write_batch(workspace, depot, (scope, &target), batch, options, &mut files).await?;
+        }
+        summary = Some(reader.summary);
+    }
+    let sentinel = summary.as_mut().and_then(|summary| summary.sentinel.take());
+    let mut report = complete_target(workspace, scope, &mut target, summary)?;
     let is_behind = verify_target(workspace, depot, scope, &mut target, &mut report).await?;
     let collisions = fetch_collisions(&workspace.state, depot, &mut target.heads).await?;
     let mut rewound_keys = HashSet::new();
@@ -315,17 +377,16 @@ async fn apply_target(
         target.numbering =
             workspace.state.add_changes(known, &target.heads, &Default::default(), None)?;
     }
-    if let Some(included) = &options.included {
-        plan.update.put_setting(setting::INCLUDED, included);
-    }
-    record_start(workspace, &mut plan.update, scope, &target)?;
+    record_start(workspace, &mut plan.update, scope, &target, &target.heads)?;
     let is_verified =
         scope.selection.is_all() && target.tag_scope.is_none() && !target.is_partial && !is_behind;
-    workspace.state.add_synced_sentinel(&mut plan.update, &target.heads, is_verified)?;
+    let sentinel = Sentinel::find_newest(&target.heads, sentinel);
+    workspace.state.add_synced_sentinel(&mut plan.update, sentinel, is_verified)?;
     let (applied, update) = apply_plan(workspace, Some(depot), plan).await?;
-    record_end(workspace, update, scope, &target, is_behind)?;
+    record_end(workspace, update, scope, &mut target, is_behind)?;
     report_collisions(&workspace.state, &collisions, &target.heads, &mut report.conflicts)?;
-    report.files = applied.files;
+    files.append(applied.files);
+    report.files = files;
     if let Some(tree) = target.incomplete_change.clone() {
         (report.incomplete_change, report.unfinished_operations) =
             (Some(tree.number), tree.operations);
@@ -334,12 +395,13 @@ async fn apply_target(
     Ok(report)
 }
 
-/// Adds to `update` what must be durable before the first working file moves to `target`.
+/// Adds to `update` what must be durable before the first working file moves to `heads` of `target`.
 fn record_start(
     workspace: &Workspace,
     update: &mut Update,
     scope: &Scope<'_>,
     target: &Target,
+    heads: &HeadsByKey,
 ) -> Result<()> {
     if target.pin.is_some() {
         let pinned = target.select_covered(scope.selection);
@@ -347,20 +409,20 @@ fn record_start(
             pins.set_pin(&pinned, target.pin.as_ref())
         })?;
     }
-    record_deletions(&workspace.state, update, &target.heads)?;
-    if !target.heads.is_empty() {
+    record_deletions(&workspace.state, update, heads)?;
+    if !heads.is_empty() {
         // Until the last write, the files are at no number.
         let numbering = Numbering { number: Default::default(), ..target.numbering.clone() };
         update.put_setting(setting::NUMBERING, &numbering);
     }
-    workspace.state.record_moved_keys(update, target.heads.keys().cloned())
+    workspace.state.record_moved_keys(update, heads.keys().cloned())
 }
 
 fn record_end(
     workspace: &mut Workspace,
     mut update: Update,
     scope: &Scope<'_>,
-    target: &Target,
+    target: &mut Target,
     is_behind: bool,
 ) -> Result<()> {
     let numbering = &target.numbering;
@@ -380,61 +442,49 @@ fn record_end(
     if workspace.state.get_setting(setting::SYNCED_PATHS)?.as_ref() != Some(&synced) {
         update.put_setting(setting::SYNCED_PATHS, &synced);
     }
-    let is_at_number = target.has_number && !numbering.number.has_later_changes;
-    let mut checkpoint = Checkpoint {
-        cursors: target.cursors.clone(),
-        position: numbering.position.clone().filter(|_| is_at_number),
-        scope: scope.get_visible(),
-        moved_keys: BTreeSet::new(),
-    };
-    // A file that was kept although the target lacks it has no heads to show.
-    for (key, _) in target.heads.iter().filter(|(_, heads)| heads.is_empty()) {
-        checkpoint.moved_keys.extend(workspace.state.find_file(key, "")?.base.map(|_| key.clone()));
+    if scope.selection.is_all() && !is_behind {
+        let mut deviations = take(&mut target.deviations);
+        // A file that was kept although the target lacks it has no heads to show.
+        for (key, _) in target.heads.iter().filter(|(_, heads)| heads.is_empty()) {
+            let is_kept = workspace.state.find_file(key, "")?.base.is_some();
+            deviations.extend(is_kept.then(|| (key.clone(), Deviation::Moved)));
+        }
+        let (cursor, position) = (target.cursor.take(), target.position.take());
+        let checkpoint = Checkpoint { cursor, position, scope: scope.get_visible() };
+        workspace.state.record_checkpoint(&mut update, checkpoint, deviations)?;
     }
-    if scope.selection.is_all() && target.may_omit_changes() {
-        update.remove_setting(setting::CHECKPOINT);
-    } else if scope.selection.is_all()
-        && !is_behind
-        && workspace.state.get_checkpoint()?.as_ref() != Some(&checkpoint)
-    {
-        update.put_setting(setting::CHECKPOINT, &checkpoint);
-    }
-    workspace.state.commit_update(update)
+    // After a power loss, the sync counts as interrupted.
+    workspace.state.commit_deferred(update)
 }
 
 /// Limits `target` to `scope`, and adds the recorded files that it does not list: those that an
-/// earlier sync postponed, or those that must not exist.
+/// earlier sync postponed, or those that the workspace does not include.
 fn complete_target(
     workspace: &mut Workspace,
     scope: &Scope<'_>,
     target: &mut Target,
+    summary: Option<ListingSummary>,
 ) -> Result<SyncReport> {
+    let covered = target.select_covered(&scope.get_visible());
     let Target { heads, tag_scope, .. } = target;
     heads.retain(|key, _| scope.selection.contains(key) && scope.included.contains(key));
-    let is_complete = target.checkpoint.is_none();
     let mut report = SyncReport {
         pin: target.pin.clone(),
         is_partial: target.is_partial,
         denied_paths: scope.selection.intersect(scope.included).list_denied(scope.readable),
         is_tag_partial: target.is_tag_partial,
         is_tag_ambiguous: target.is_tag_ambiguous,
-        is_empty: is_complete
-            && scope.selection.is_all()
-            && scope.included.is_all()
-            && !heads.values().any(|heads| has_content(heads)),
         failures: explain_unmatched_paths(&workspace.state, scope, heads)?,
         ..SyncReport::default()
     };
-    if is_complete && scope.selection.is_all() {
-        let unmatched = scope.included.list_unmatched(heads.keys());
-        report.unmatched_includes = unmatched.into_iter().map(Into::into).collect();
+    if let Some(summary) = summary.filter(|_| scope.selection.is_all()) {
+        report.is_empty = scope.included.is_all() && !summary.has_content;
+        report.unmatched_includes = summary.unmatched_includes;
     }
     let (mut update, mut locator) = (Update::default(), Locator::new(&*workspace.files));
-    let needs_only_marked = !is_complete && tag_scope.is_none() && scope.get_visible().is_all();
-    let files = match needs_only_marked {
-        true => workspace.state.list_marked_files(scope.selection)?,
-        false => workspace.state.list_files(scope.selection, |_| true)?,
-    };
+    let mut files = workspace.state.list_unselected_files(&covered)?;
+    files.retain(|(key, _)| scope.selection.contains(key));
+    files.extend(workspace.state.list_marked_files(&scope.selection.intersect(&covered))?);
     for (key, file) in files {
         let (key, is_tracked) = (key.as_str(), file.is_tracked());
         let is_outside_tag = tag_scope.as_ref().is_some_and(|covered| !covered.contains(key));
@@ -449,7 +499,7 @@ fn complete_target(
             } else {
                 report.differences.push(Difference { path, kind: DifferenceKind::Unreadable });
             }
-        } else if (is_complete || !scope.included.contains(key)) && !heads.contains_key(key) {
+        } else if !scope.included.contains(key) && !heads.contains_key(key) {
             heads.insert(key.into(), Vec::new());
         } else if !heads.contains_key(key) {
             let shown_heads = file.shown_heads;

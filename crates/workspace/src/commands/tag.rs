@@ -1,24 +1,87 @@
 //! What a tag of a workspace consists of.
 
 use deltastore_client::{Error, Result};
-use deltastore_model::api::TagRequest;
-use deltastore_model::{FilePath, VersionId};
+use deltastore_model::api::{TagRequest, VersionReference};
 
+use crate::commands::sync::listing::ListingReader;
+use crate::commands::sync::target::{Scope, open_numbered_tree};
 use crate::paths::{list_directories, quote_argument};
+use crate::remote::depot::Depot;
 use crate::selection::Selection;
 use crate::state::file::{has_content, is_conflict};
 use crate::workspace::Workspace;
 
-/// Returns the request for a tag of the included paths at the number of the last sync.
+/// A tag with at most this many differences is not worth the comparison with a second tree.
+const SMALL_DIFFERENCE_COUNT: usize = 20;
+
+/// Returns the request for a tag of the included paths, with neither a number nor files.
 pub fn create_tag_request(workspace: &Workspace) -> Result<TagRequest> {
     let mut includes = Vec::new();
     for root in workspace.state.get_included()?.list_roots().filter(|root| !root.is_empty()) {
         let is_file = workspace.state.find_file(root, root)?.get_base_value().is_some();
         includes.push([&*workspace.prefix.join_key(root), if is_file { "" } else { "/" }].concat());
     }
-    let (prefix, known) = (workspace.prefix.as_str().to_owned(), workspace.state.get_numbering()?);
+    Ok(TagRequest { prefix: workspace.prefix.as_str().into(), includes, ..TagRequest::default() })
+}
+
+/// Returns `request` with the saved version that each working file derives from, as a difference from
+/// the tree of the last sync or from the site's last tree.
+pub async fn add_tag_files(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    request: TagRequest,
+) -> Result<TagRequest> {
+    let known = workspace.state.get_numbering()?;
     let number = known.number.number.or(known.position.map(|position| position.number));
-    Ok(TagRequest { prefix, number, includes, ..TagRequest::default() })
+    let first = subtract_tree(workspace, depot, request.clone(), number).await?;
+    if number.is_none() || count_differences(&first) <= SMALL_DIFFERENCE_COUNT {
+        return Ok(first);
+    }
+    let last = subtract_tree(workspace, depot, request, None).await?;
+    Ok(std::cmp::min_by_key(first, last, count_differences))
+}
+
+fn count_differences(request: &TagRequest) -> usize {
+    request.entries.as_ref().map_or(0, Vec::len) + request.removed.len()
+}
+
+/// Returns `request` with the difference of the workspace from the tree at `number`, or else the last.
+async fn subtract_tree(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    request: TagRequest,
+    number: Option<u64>,
+) -> Result<TagRequest> {
+    let Workspace { state, prefix, .. } = workspace;
+    let mut target = open_numbered_tree(state, depot, number).await?;
+    let (included, readable) = (&state.get_included()?, &target.readable.clone());
+    let scope = Scope { selection: &Selection::select_all(), included, readable };
+    if let Some(mut reader) = ListingReader::new(&scope, &mut target) {
+        reader.read_files(state, &mut target, usize::MAX).await?;
+    }
+    let (mut heads, visible) = (target.heads, scope.get_visible());
+    heads.retain(|key, _| visible.contains(key));
+    for record in state.iterate_records("") {
+        // The tag must name one of several equal heads.
+        let record = record?;
+        if !visible.contains(record.get_key()) || record.has_equal_heads()? {
+            heads.entry(record.get_key().into()).or_default();
+        }
+    }
+    let (mut entries, mut removed) = (Vec::new(), Vec::new());
+    for (key, heads) in heads {
+        let file = state.find_file(&key, "")?;
+        match (prefix.create_reference(&file.path, file.base)?, &heads[..]) {
+            (Some(version), [head]) if head.base.id == version.id => {}
+            (Some(version), _) => {
+                entries.push(VersionReference { path: version.path.to_string(), id: version.id })
+            }
+            (None, _) if has_content(&heads) => removed.push(prefix.join_key(&key)),
+            (None, _) => {}
+        }
+    }
+    let number = target.position.map(|position| position.number);
+    Ok(TagRequest { number, entries: Some(entries), removed, ..request })
 }
 
 /// Fails if `sync` has written no version of a file because its heads differ, or because a file has the
@@ -54,16 +117,4 @@ pub fn check_omitted_files(workspace: &Workspace) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Returns the saved version that each working file derives from.
-pub fn list_versions(workspace: &Workspace) -> Result<Vec<(FilePath, VersionId)>> {
-    let mut versions = Vec::new();
-    for (_, file) in
-        workspace.state.list_files(&Selection::select_all(), |summary| summary.is_tracked)?
-    {
-        let reference = workspace.prefix.create_reference(&file.path, file.base)?;
-        versions.extend(reference.map(|version| (version.path, version.id)));
-    }
-    Ok(versions)
 }

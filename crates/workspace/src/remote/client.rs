@@ -9,7 +9,7 @@ use deltastore_client::{
     BaseTrial, ChangeDetails, ChangeSelector, Client, CommitOptions, DeltaCache, DepotPosition,
     DepotState, Download, Error, FileDifference, FinishDownload, IncompleteTree, ListOptions,
     ListedFile, Listing, LocalBase, Lock, Method, Progress, Result, Revision, SaveRequest,
-    SaveSource, SavedVersion, Tag, Version, VersionReference,
+    SaveSource, SavedVersion, Tag, Tree, TreeSelector, Version, VersionReference,
 };
 use deltastore_delta::FileSource;
 use deltastore_model::api::{
@@ -17,6 +17,8 @@ use deltastore_model::api::{
     PatternsReply, PollRequest, ReleaseRequest, TreeQuery, TreeReply,
 };
 use deltastore_model::{FilePath, VersionId};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use jiff::Timestamp;
 
 use crate::remote::{Cluster, UploadHasher};
@@ -140,6 +142,28 @@ impl Cluster for Connection<'_> {
         to: u64,
     ) -> Result<Vec<FileDifference<Version>>> {
         self.client.compare_trees(prefix, &Revision::Number(from), &Revision::Number(to)).await
+    }
+
+    async fn open_tree(&self, prefix: &str, selector: &TreeSelector) -> Result<Tree> {
+        self.client.open_tree(prefix, selector).await
+    }
+
+    fn stream_tree(
+        &self,
+        tree: Arc<Tree>,
+        prefix: String,
+    ) -> BoxStream<'static, Result<Vec<ListedFile>>> {
+        let client = self.client.clone();
+        stream::once(async move { client.stream_tree(&tree, &prefix, true) }).flatten().boxed()
+    }
+
+    async fn list_changed_files(
+        &self,
+        from: &Tree,
+        to: &Tree,
+        prefix: &str,
+    ) -> Result<Vec<ListedFile>> {
+        self.client.list_changed_files(from, to, prefix).await
     }
 
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {

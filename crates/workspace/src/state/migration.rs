@@ -2,13 +2,16 @@
 
 mod formats;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use deltastore_client::Result;
+use deltastore_client::{DepotPosition, Result};
 use deltastore_model::VersionId;
+use deltastore_model::limits::PREDECESSOR_COUNT_MAX;
 use serde::de::DeserializeOwned;
 
 use crate::prefix::Prefix;
+use crate::selection::Selection;
+use crate::state::checkpoint::{Checkpoint, Deviation};
 use crate::state::conflict::{ConflictRecord, WrittenMerge};
 use crate::state::file::{FileState, Relation};
 use crate::state::migration::formats::{
@@ -156,7 +159,7 @@ impl<'a> Migration<'a> {
             self.read_map::<ConcurrentDeletionsV4>(setting::CONCURRENT_DELETIONS.key)?;
         let deletions = deletions.into_iter().map(|(key, file)| (key, file.into()));
         self.update.put_setting(setting::CONCURRENT_DELETIONS, &deletions.collect());
-        Ok(())
+        self.convert_checkpoint()
     }
 
     fn convert_pending_writes(&mut self) -> Result<()> {
@@ -180,6 +183,24 @@ impl<'a> Migration<'a> {
             let renames = self.read_value(PENDING_RENAMES)?.unwrap_or_default();
             self.update.put_setting(setting::PENDING_WRITES, &PendingWrites { writes, renames });
         }
+        Ok(())
+    }
+
+    fn convert_checkpoint(&mut self) -> Result<()> {
+        type CheckpointV4 = (Vec<String>, Option<DepotPosition>, Selection, BTreeSet<String>);
+        if self.old.table.get_format() == 1 {
+            return Ok(());
+        }
+        let old = self.read_value::<CheckpointV4>(setting::CHECKPOINT.key)?;
+        let Some((cursors, position, scope, moved_keys)) = old else { return Ok(()) };
+        if !cursors.is_empty() && !self.old.has_setting(setting::SYNCED_PATHS) {
+            self.update.put_setting(setting::SYNCED_PATHS, &scope);
+        }
+        // Each included directory had a feed. And only the tree shows what a truncated list lacks.
+        let is_truncated = self.old.get_numbering()?.unnumbered.len() >= PREDECESSOR_COUNT_MAX;
+        let cursor = <[_; 1]>::try_from(cursors).ok().filter(|_| !is_truncated).map(|[c]| c);
+        self.update.put_setting(setting::CHECKPOINT, &Checkpoint { cursor, position, scope });
+        moved_keys.iter().for_each(|key| self.update.put_deviation(key, Some(&Deviation::Moved)));
         Ok(())
     }
 

@@ -6,9 +6,10 @@ use std::path::Path;
 
 use bytes::Bytes;
 use deltastore_client::{Error, Result};
+use deltastore_model::VersionId;
 
 use crate::names::DIRECTORY_MARKER;
-use crate::paths::{join_path, spell_key};
+use crate::paths::{join_path, list_directories, spell_key};
 use crate::selection::Selection;
 use crate::state::file::{Base, FileState, FileSummary};
 use crate::state::table::{Cursor, FIRST_PAGED_KEY, Record, get_prefix_range};
@@ -40,6 +41,12 @@ impl FileRecord<'_> {
     /// Returns the summary and `FileState::base`, without decoding the rest.
     pub fn get_base(&self) -> Result<(FileSummary<'_>, Option<Base>)> {
         decode_value(self.state_path, &self.record.1)
+    }
+
+    pub fn has_equal_heads(&self) -> Result<bool> {
+        let fields: (FileSummary, Option<Base>, Vec<VersionId>) =
+            decode_value(self.state_path, &self.record.1)?;
+        Ok(!fields.2.is_empty())
     }
 
     pub fn get_file(&self) -> Result<FileState> {
@@ -125,10 +132,40 @@ impl State {
         &'a self,
         selection: &Selection,
     ) -> impl Iterator<Item = Result<FileRecord<'a>>> + use<'a> {
+        self.iterate_between(selection, [None, None])
+    }
+
+    /// Like `iterate_selection`, after the first of `bounds` and up to the second.
+    pub fn iterate_between<'a>(
+        &'a self,
+        selection: &Selection,
+        bounds: [Option<&str>; 2],
+    ) -> impl Iterator<Item = Result<FileRecord<'a>>> + use<'a> {
+        let [start, end] = bounds.map(|key| key.map(|key| Bytes::from(format!("{key}\0"))));
+        let (start, end) = (start.unwrap_or_default(), end.unwrap_or(get_file_range("").end));
+        let clip_range =
+            move |range: Range<Bytes>| range.start.max(start.clone())..range.end.min(end.clone());
         let (ranges, selection) = (list_selected_ranges(b"", selection), selection.clone());
-        let records = ranges.into_iter().flat_map(|range| self.iterate_range(range));
+        let records =
+            ranges.into_iter().flat_map(move |range| self.iterate_range(clip_range(range)));
         records
             .filter(move |record| record.as_ref().map_or(true, |r| selection.contains(r.get_key())))
+    }
+
+    /// Returns the keys and states of the files that `selection` lacks.
+    pub fn list_unselected_files(&self, selection: &Selection) -> Result<Vec<(String, FileState)>> {
+        let (mut cursor, mut files) = (self.table.iterate_range(get_file_range("")), Vec::new());
+        while let Some(record) = cursor.next() {
+            let record = self.wrap_record(record.map_err(|error| self.describe_error(error))?);
+            let key = record.get_key();
+            let mut directories = [""].into_iter().chain(list_directories(key));
+            match directories.find(|directory| selection.contains_all(directory)) {
+                Some(directory) => cursor.skip_to(get_file_range(&join_path(directory, "")).end),
+                None if selection.contains(key) => {}
+                None => files.push(record.to_entry()?),
+            }
+        }
+        Ok(files)
     }
 
     /// Returns the files within about `page_count` pages of one of `keys`, in key order. A page has

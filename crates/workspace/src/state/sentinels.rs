@@ -19,6 +19,19 @@ pub struct Sentinel {
     pub time_us: i64,
 }
 
+impl Sentinel {
+    /// Returns the newest of `heads` and `other`.
+    pub fn find_newest(heads: &HeadsByKey, other: Option<Self>) -> Option<Self> {
+        let heads = heads.iter().flat_map(|(key, heads)| heads.iter().map(move |head| (key, head)));
+        let newest = heads.max_by_key(|(_, head)| head.time_us).map(|(key, head)| Self {
+            key: key.clone(),
+            id: head.base.id,
+            time_us: head.time_us,
+        });
+        other.into_iter().chain(newest).max_by_key(|sentinel| sentinel.time_us)
+    }
+}
+
 fn push_sentinel(sentinels: &mut Vec<Sentinel>, sentinel: Sentinel) {
     if sentinels.len() == SENTINEL_COUNT_MAX {
         sentinels.remove(SENTINEL_COUNT_MAX / 2);
@@ -32,27 +45,22 @@ impl State {
         self.change_setting(update, setting::SENTINELS, |known| push_sentinel(known, sentinel))
     }
 
-    /// Adds the newest of `heads`, if it is newer than all sentinels. Call it once for an update.
+    /// Adds `newest`, if it is newer than all sentinels. Call it once for an update.
     /// `is_verified` tells that the cluster has every version of the workspace.
     pub fn add_synced_sentinel(
         &self,
         update: &mut Update,
-        heads: &HeadsByKey,
+        newest: Option<Sentinel>,
         is_verified: bool,
     ) -> Result<()> {
         if is_verified && !self.has_setting(setting::HAS_COMPLETE_SENTINELS) {
             update.put_setting(setting::HAS_COMPLETE_SENTINELS, &true);
         }
-        let heads = heads.iter().flat_map(|(key, heads)| heads.iter().map(move |head| (key, head)));
-        let newest =
-            heads.filter(|(_, head)| head.change.is_some()).max_by_key(|(_, head)| head.time_us);
         self.change_setting(update, setting::SENTINELS, |known| {
-            if let Some((key, head)) = newest
-                && known.iter().all(|sentinel| sentinel.time_us < head.time_us)
+            if let Some(newest) = newest
+                && known.iter().all(|sentinel| sentinel.time_us < newest.time_us)
             {
-                let sentinel =
-                    Sentinel { key: key.clone(), id: head.base.id, time_us: head.time_us };
-                push_sentinel(known, sentinel);
+                push_sentinel(known, newest);
             }
             if is_verified {
                 *known = Vec::from_iter(known.pop());

@@ -9,9 +9,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::selection::Selection;
+use crate::state::checkpoint::Checkpoint;
 use crate::state::file::FileValue;
 use crate::state::locks::{HeldLocks, LockHolder};
-use crate::state::numbering::{Checkpoint, Numbering};
+use crate::state::numbering::Numbering;
 use crate::state::pending::{
     ConcurrentDeletions, PendingChecks, PendingLock, PendingSave, PendingTransfer, PendingWrites,
     RetainedFile,

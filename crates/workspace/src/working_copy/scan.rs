@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use deltastore_client::{Activity, Error, FileStat, Result};
 use deltastore_model::fold_path;
@@ -32,6 +32,11 @@ use crate::workspace::Workspace;
 
 /// The entries of one directory that a thread takes at a time, at least.
 const ENTRY_COUNT_PER_TASK: usize = 64;
+/// Starting the thread pool costs more than visiting this many entries.
+const SERIAL_ENTRY_COUNT_MAX: usize = 512;
+/// The same for hashing, where each file counts as `FILE_COST_BYTES` more than its size.
+const SERIAL_HASH_BYTES_MAX: u64 = 2 << 20;
+const FILE_COST_BYTES: u64 = 128 << 10;
 
 /// A file that may be new, changed or deleted, or that has a mark.
 pub struct Candidate {
@@ -49,6 +54,18 @@ pub struct Scan {
     /// In key order.
     pub candidates: Vec<Candidate>,
     pub failures: Vec<Failure>,
+}
+
+/// Maps `candidates` with `inspect`, which may hash their files.
+pub fn map_candidates<T: Send>(
+    candidates: &[Candidate],
+    inspect: impl Fn(&Candidate) -> T + Send + Sync,
+) -> Vec<T> {
+    let costs = candidates.iter().map(|candidate| candidate.size.unwrap_or(0) + FILE_COST_BYTES);
+    match candidates.len() > 1 && costs.sum::<u64>() > SERIAL_HASH_BYTES_MAX {
+        true => candidates.par_iter().map(inspect).collect(),
+        false => candidates.iter().map(inspect).collect(),
+    }
 }
 
 /// The location of a directory, and a name in it.
@@ -104,6 +121,8 @@ struct Scanner<'a> {
     obsolete_directories: ObsoleteDirectories,
     /// By the key of the directory.
     visits: Mutex<HashMap<String, Arc<Visit>>>,
+    /// The entries that the walk has reached.
+    entry_count: AtomicUsize,
     scan: Mutex<Scan>,
     /// Set for `scan_all_entries`.
     unversioned: Option<&'a Mutex<Unversioned>>,
@@ -259,20 +278,41 @@ impl Scanner<'_> {
         Ok(())
     }
 
-    fn scan_entries(&self, scope: &DirectoryScope, entries: Vec<Entry>) {
+    fn scan_entries(&self, scope: &DirectoryScope, mut entries: Vec<Entry>) {
         let report_result = |name: &OsStr, result: Result<()>| {
             if let Err(error) = result {
                 self.add_failure(&join_path(scope.location, &name.to_string_lossy()), &error);
             }
         };
+        if !scope.is_selected {
+            entries.retain(|entry| {
+                let name = fold_path(&entry.name.to_string_lossy());
+                self.selection.intersects(&join_path(scope.key, &name))
+            });
+        }
+        let entry_count = self.entry_count.fetch_add(entries.len(), Ordering::Relaxed);
+        let is_parallel = entry_count + entries.len() > SERIAL_ENTRY_COUNT_MAX;
         let (directories, files): (Vec<_>, Vec<_>) =
             entries.into_iter().partition(|entry| entry.kind == Kind::Directory);
-        files.into_par_iter().with_min_len(ENTRY_COUNT_PER_TASK).for_each(|entry| {
-            report_result(&entry.name, self.scan_file(scope, &entry.name, Some(&entry)));
-        });
+        let scan_file = |entry: Entry| {
+            report_result(&entry.name, self.scan_file(scope, &entry.name, Some(&entry)))
+        };
+        match is_parallel {
+            true => files.into_par_iter().with_min_len(ENTRY_COUNT_PER_TASK).for_each(scan_file),
+            false => files.into_iter().for_each(scan_file),
+        }
         // An entry holds its directory open, so subdirectories are queued by name alone.
         let names: Vec<_> = directories.into_iter().map(|entry| entry.name).collect();
-        names.par_iter().for_each(|name| report_result(name, self.scan_subdirectory(scope, name)));
+        let scan_name = |name: &OsString| report_result(name, self.scan_subdirectory(scope, name));
+        let mut remaining = names.as_slice();
+        while self.entry_count.load(Ordering::Relaxed) <= SERIAL_ENTRY_COUNT_MAX
+            && let Some(name) = remaining.split_off_first()
+        {
+            scan_name(name);
+        }
+        if !remaining.is_empty() {
+            remaining.par_iter().for_each(scan_name);
+        }
     }
 
     fn scan_subdirectory(&self, scope: &DirectoryScope, name: &OsStr) -> Result<()> {
@@ -441,6 +481,7 @@ fn run_scanner(
         aliases: state.get_or_default(setting::ALIASES)?,
         obsolete_directories: state.get_or_default(setting::OBSOLETE_DIRECTORIES)?,
         visits: Mutex::default(),
+        entry_count: AtomicUsize::new(0),
         scan: Mutex::default(),
         unversioned,
     };

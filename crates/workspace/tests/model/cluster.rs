@@ -1,7 +1,8 @@
 //! One depot in memory, in which every change gets its number at once.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,6 +16,8 @@ use deltastore_model::{
     FilePath, InheritedFileIds, LockRequestId, ParentFile, VersionId, fold_path,
 };
 use deltastore_workspace::{Cluster, UploadHasher, WorkingCopy};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use jiff::Timestamp;
 
 use crate::files::MemoryFiles;
@@ -30,6 +33,7 @@ pub struct Store {
     pub locks: Vec<Lock>,
     /// The name of each is its index.
     pub tags: Vec<Tag>,
+    tag_trees: Vec<Tree>,
     /// Whether the request of a killed save still arrives, just after the next one.
     pub delays_saves: bool,
     pub late_save: Option<LateSave>,
@@ -42,6 +46,10 @@ pub struct Store {
     pub omits_origins: bool,
     /// Whether polls report no numbers, as during an outage of the log.
     pub lacks_numbers: bool,
+    /// Polls report no numbers for this many of the last changes, as in a busy depot.
+    pub unnumbered_change_count: u64,
+    /// How often a tree was listed in full.
+    pub listing_count: Cell<usize>,
     /// By user, the folded paths and the hashes of the last delayed save.
     pub late_hashes: HashMap<String, Vec<(String, Option<ContentHash>)>>,
     /// By idempotency key.
@@ -257,22 +265,56 @@ impl Store {
         Ok(self.changes[number as usize - 1].iter().map(describe_version).collect())
     }
 
-    pub fn add_tag(&mut self, request: TagRequest, files: Vec<(FilePath, VersionId)>) {
-        let convert = |(path, id): (FilePath, VersionId)| {
-            let Version { path, id, hash, size, storage_key, purged, attributes, .. } =
-                self.find_version(&path, id).unwrap();
-            api::TagEntry { path, id, hash: hash.unwrap(), size, storage_key, purged, attributes }
-        };
-        let entries = Vec::from_iter(files.into_iter().map(convert));
+    pub fn add_tag(&mut self, request: TagRequest) {
+        let (number, mut overrides) = (request.number.unwrap(), BTreeMap::new());
+        let entries = request.entries.iter().flatten().map(|entry| (&entry.path, Some(entry.id)));
+        for (path, id) in entries.chain(request.removed.iter().map(|path| (path, None))) {
+            let path = FilePath::parse(path).unwrap();
+            let heads = Vec::from_iter(id.map(|id| self.find_version(&path, id).unwrap()));
+            overrides.insert(path.get_folded().to_owned(), ListedFile { path, heads });
+        }
         let tag = serde_json::json!({
             "name": self.tags.len().to_string(), "prefix": request.prefix,
-            "manifest": ContentHash::default(), "entry_count": entries.len(),
+            "manifest": ContentHash::default(), "entry_count": 0, "number": number,
+            "difference_count": overrides.len(),
             "is_partial": !request.includes.is_empty(), "author": "", "message": "", "site": "a",
             "time": create_time(0),
         });
-        let reply =
-            serde_json::json!({"entries": entries, "tag": tag, "includes": request.includes});
-        self.tags.push(serde_json::from_value(reply).unwrap());
+        let reply = serde_json::json!({"entries": [], "tag": tag, "includes": request.includes});
+        let (tag, position) = (serde_json::from_value(reply).unwrap(), create_position(number));
+        let tree = Tree { prefix: request.prefix, position, overrides, tag, ..Tree::default() };
+        let convert = |ListedFile { heads, .. }: ListedFile| {
+            assert!(heads.len() == 1 || heads.iter().all(|head| head.deleted), "{heads:?}");
+            let Version { path, id, hash, size, storage_key, purged, attributes, .. } =
+                heads.into_iter().next()?;
+            Some(api::TagEntry { path, id, hash: hash?, size, storage_key, purged, attributes })
+        };
+        let entries = self.list_tree(&tree, "").into_values().filter_map(convert).collect();
+        self.tags.push(Tag { entries, ..tree.tag.clone().unwrap() });
+        self.tag_trees.push(tree);
+    }
+
+    /// Returns the files of `tree` under `prefix`, by folded path.
+    fn list_tree(&self, tree: &Tree, prefix: &str) -> BTreeMap<String, ListedFile> {
+        let includes = tree.tag.as_ref().map_or(&[][..], |tag| &tag.includes);
+        let numbered = self.list_files(&tree.prefix, tree.position.number).into_iter();
+        let mut files = BTreeMap::from_iter(numbered.map(|f| (f.path.get_folded().to_owned(), f)));
+        files.retain(|key, _| includes.is_empty() || includes.iter().any(|i| key.starts_with(i)));
+        files.extend(tree.overrides.clone());
+        files.retain(|key, file| key.starts_with(prefix) && !file.heads.is_empty());
+        files
+    }
+
+    /// Returns the files under `prefix` whose heads at `number` differ from those at `start`.
+    fn list_changed_files(&self, prefix: &str, start: u64, number: u64) -> Vec<ListedFile> {
+        let mut files = self.list_files(prefix, number);
+        files.retain(|file| file.heads.iter().any(|head| head.time > create_time(start)));
+        files
+    }
+
+    /// Returns the last number that polls report.
+    fn get_reported_number(&self) -> u64 {
+        self.get_last_number().saturating_sub(self.unnumbered_change_count)
     }
 
     fn check_unlocked(&self, user: &str, has_path: impl Fn(&str) -> bool) -> Result<()> {
@@ -313,18 +355,26 @@ impl MemoryCluster<'_> {
 impl Cluster for MemoryCluster<'_> {
     async fn poll_depot(&self, request: &PollRequest) -> Result<DepotState> {
         let (identity, store) = (self.get_identity().await?, self.store.borrow());
-        let read_feed = |FeedPosition { prefix, cursor }: &FeedPosition| {
-            let mut files = store.list_files(prefix, store.get_last_number());
+        let read_feed = |FeedPosition { prefix, includes, cursor }: &FeedPosition| {
+            let mut files =
+                store.list_changed_files(prefix, cursor.parse().unwrap(), store.get_last_number());
             files.retain(|file| {
-                file.heads.iter().any(|head| head.time > create_time(cursor.parse().unwrap()))
+                includes.is_empty()
+                    || includes.iter().any(|i| file.path.get_folded().starts_with(i))
             });
             Some(Changes { files, feed_cursor: store.get_last_number().to_string() })
         };
-        let numbered = store.changes.iter().filter(|_| !store.lacks_numbers);
+        let known = request.position.as_ref().map(|position| position.number);
+        let number = match request.keeps_position {
+            true => known,
+            false => known.max(Some(store.get_reported_number())),
+        };
+        let number = number.filter(|_| !store.lacks_numbers);
+        let numbered = store.changes[..number.unwrap_or(0) as usize].iter();
         Ok(DepotState {
             identity,
             continuity: Continuity::Intact,
-            position: (!store.lacks_numbers).then(|| create_position(store.get_last_number())),
+            position: number.map(create_position),
             numbered: numbered.map(|versions| versions[0].change).collect(),
             feeds: request.feeds.iter().map(read_feed).collect(),
             heads: Vec::new(),
@@ -479,6 +529,58 @@ impl Cluster for MemoryCluster<'_> {
         _number: u64,
     ) -> Result<Option<deltastore_client::IncompleteTree>> {
         Ok(None)
+    }
+
+    async fn open_tree(&self, prefix: &str, selector: &TreeSelector) -> Result<Tree> {
+        let store = self.store.borrow();
+        if let TreeSelector::Tag(name) = selector {
+            let tree = store.tag_trees[name.parse::<usize>().unwrap()].clone();
+            return match tree.prefix.starts_with(prefix) {
+                true => Ok(tree),
+                false => Err(ErrorCode::InvalidRequest.with_message("outside the prefix").into()),
+            };
+        }
+        let last = store.get_last_number() - store.lagging_change_count as u64;
+        let start = if store.lacks_numbers { 0 } else { store.get_reported_number().min(last) };
+        let overrides = store.list_changed_files(prefix, start, last).into_iter();
+        Ok(Tree {
+            prefix: prefix.into(),
+            position: create_position(start),
+            overrides: overrides.map(|file| (file.path.get_folded().into(), file)).collect(),
+            feed_cursor: Some(last.to_string()),
+            ..Tree::default()
+        })
+    }
+
+    fn stream_tree(
+        &self,
+        tree: Arc<Tree>,
+        prefix: String,
+    ) -> BoxStream<'static, Result<Vec<ListedFile>>> {
+        let store = self.store.borrow();
+        store.listing_count.update(|count| count + 1);
+        stream::iter(store.list_tree(&tree, &prefix).into_values().map(|file| Ok(vec![file])))
+            .boxed()
+    }
+
+    async fn list_changed_files(
+        &self,
+        from: &Tree,
+        to: &Tree,
+        prefix: &str,
+    ) -> Result<Vec<ListedFile>> {
+        let store = self.store.borrow();
+        let numbered = Tree::at_number(&from.prefix, from.position.number);
+        let [old, mut new] = [&numbered, to].map(|tree| store.list_tree(tree, prefix));
+        let reverted = from.overrides.iter().filter(|(key, _)| key.starts_with(prefix));
+        for (key, ListedFile { path, .. }) in old.iter().chain(reverted) {
+            new.entry(key.clone()).or_insert(ListedFile { path: path.clone(), heads: Vec::new() });
+        }
+        new.retain(|key, file| {
+            from.overrides.contains_key(key)
+                || old.get(key).is_none_or(|old| old.heads != file.heads)
+        });
+        Ok(new.into_values().collect())
     }
 
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {

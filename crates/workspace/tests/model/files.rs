@@ -214,6 +214,10 @@ impl WorkingCopy for MemoryFiles {
         std::fs::write(&path, text).map(|()| path).unwrap()
     }
 
+    fn get_batch_file_count(&self) -> usize {
+        2
+    }
+
     fn list_directory(&self, location: &str) -> Result<Vec<Entry>> {
         let tree = self.tree.lock();
         let files = tree.files.keys().map(|path| (path, Kind::File));

@@ -12,6 +12,7 @@ mod checks;
 mod cluster;
 mod faults;
 mod files;
+mod large_trees;
 mod origins;
 mod other_programs;
 mod predecessors;
@@ -70,6 +71,7 @@ fn create_model(seed: u64) -> Model {
     let detects_stale_edits = seed % 10 < 2;
     // A save that arrives after its successor is a second head, even under a lock.
     store.borrow_mut().delays_saves = seed % 4 == 1;
+    store.borrow_mut().unnumbered_change_count = [0, 0, 1, 3][seed as usize / 4 % 4];
     let users = [("ann", 0), ("bob", 0), ("cy", 1)]
         .map(|(name, index)| User::new(name, PREFIXES[index], &store));
     Model {

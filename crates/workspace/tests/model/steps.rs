@@ -347,12 +347,13 @@ impl Model {
     }
 
     async fn create_tag(&mut self, user: &User) {
-        let read_tag = async |workspace: &mut Workspace, _: &Depot<'_>| {
-            Ok((commands::create_tag_request(workspace)?, commands::list_versions(workspace)?))
+        let read_tag = async |workspace: &mut Workspace, depot: &Depot<'_>| {
+            commands::add_tag_files(workspace, depot, commands::create_tag_request(workspace)?)
+                .await
         };
         let tag = self.run_command(user, ("tag".into(), Effect::KeepsFiles), read_tag).await;
-        if let Some((request, files)) = tag {
-            self.store.borrow_mut().add_tag(request, files);
+        if let Some(request) = tag {
+            self.store.borrow_mut().add_tag(request);
             self.check_tag(user);
         }
     }

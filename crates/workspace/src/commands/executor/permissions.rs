@@ -4,16 +4,18 @@
 use std::collections::BTreeSet;
 
 use deltastore_client::{FileStat, Result};
+use deltastore_model::fold_path;
 
 use crate::commands::observe::{list_pattern_files, observe_each};
 use crate::plan::WorkingFile;
 use crate::plan::constraints::LockableRules;
 use crate::state::file::{FileMode, FileState};
+use crate::state::setting::PatternFile;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
 /// Makes each lockable file of `keys` read-only, unless it is locked, open or unsaved. After a change
-/// of the patterns, it does that for all files.
+/// of the patterns, it does that for all files that they govern.
 pub fn update_permissions<'a>(
     workspace: &mut Workspace,
     keys: impl IntoIterator<Item = &'a str>,
@@ -40,12 +42,21 @@ pub fn update_moved_permissions<'a>(
     let is_affected =
         |key: &&str| rules.is_lockable(prefix, key) || old_rules.is_lockable(prefix, key);
     let (mut update, locks) = (Update::default(), state.get_locks()?);
-    let all_keys = if current == applied { Vec::new() } else { state.list_keys("")? };
+    let mut governed_keys = Vec::new();
+    let is_changed = |file: &&PatternFile| !(applied.contains(file) && current.contains(file));
+    let root = fold_path(prefix.as_str());
+    let directories = applied.iter().chain(&current).filter(is_changed).map(|file| {
+        file.prefix.strip_prefix(&root).unwrap_or_default().trim_end_matches('/').to_owned()
+    });
+    for record in state.iterate_selection(&directories.collect()) {
+        let record = record?;
+        governed_keys.extend(Some(record.get_key()).filter(is_affected).map(String::from));
+    }
     let mut keys: BTreeSet<&str> = keys.into_iter().filter(is_affected).collect();
     keys.extend(renames.iter().filter(|(old, _)| is_affected(old)).map(|(_, new)| new));
     if current != applied {
         update.put_setting(setting::APPLIED_PATTERNS, &current);
-        keys.extend(all_keys.iter().map(String::as_str).filter(is_affected));
+        keys.extend(governed_keys.iter().map(String::as_str));
     }
     let files = keys.into_iter().map(|key| Ok((key.into(), state.find_file(key, key)?)));
     for WorkingFile { key, file, local } in

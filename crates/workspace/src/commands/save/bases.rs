@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use deltastore_client::{BaseTrial, Error, Result, VersionReference};
 use deltastore_model::{Content, ErrorCode, StorageKey, fold_path};
-use rayon::prelude::*;
 
 use crate::remote::depot::Depot;
 use crate::similarity::{Outline, find_similar_files, get_file_type};
@@ -114,7 +113,7 @@ impl<'a> Search<'a> {
         };
         let mut files = Vec::from_iter(entries.iter().enumerate().filter_map(describe_entry));
         files.extend(records.iter().enumerate().filter_map(describe_version));
-        files.par_sort_by_key(|file| file.key);
+        files.sort_by_key(|file| file.key);
         Self { workspace, entries, records, files }
     }
 
@@ -162,7 +161,7 @@ impl<'a> Search<'a> {
         let mut equal: HashMap<_, _> =
             targets.iter().map(|&target| (self.files[target].content, Vec::new())).collect();
         let is_equal = |file: &KnownFile| equal.contains_key(&file.content) && !self.is_new(file);
-        let indexes = (0..self.files.len()).into_par_iter().filter(|&i| is_equal(&self.files[i]));
+        let indexes = (0..self.files.len()).filter(|&i| is_equal(&self.files[i]));
         for index in indexes.collect::<Vec<_>>() {
             equal.entry(self.files[index].content).or_default().push(index);
         }
@@ -244,7 +243,7 @@ async fn find_bases(
     depot: &Depot<'_>,
     entries: &[PendingEntry],
 ) -> Result<Vec<(usize, VersionReference)>> {
-    let keys = entries.par_iter().map(|entry| fold_path(&entry.path)).collect::<Vec<_>>();
+    let keys = entries.iter().map(|entry| fold_path(&entry.path)).collect::<Vec<_>>();
     let records = list_related_records(&workspace.state, entries, &keys)?;
     let search = Search::new(workspace, entries, &keys, &records);
     let files = &search.files;

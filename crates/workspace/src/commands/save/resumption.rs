@@ -81,7 +81,7 @@ pub fn repeat_final_steps(
         }
     }
     let keys = match state.get_checkpoint()? {
-        Some(checkpoint) => checkpoint.moved_keys,
+        Some(_) => Vec::from_iter(state.list_deviations(selection)?.into_keys()),
         None => {
             let records = state.iterate_selection(selection);
             records.map(|record| Ok(record?.get_key().into())).collect::<Result<_>>()?

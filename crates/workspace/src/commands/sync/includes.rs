@@ -1,6 +1,7 @@
 //! Checking the paths of a sync against the directories that the workspace includes.
 
-use deltastore_client::{Error, Result};
+use deltastore_client::{Error, Result, TreeSelector};
+use futures::{TryStreamExt, future};
 
 use crate::commands::observe::find_unmatched_paths;
 use crate::commands::sync::target::{Scope, Target};
@@ -23,15 +24,26 @@ pub async fn check_includes(
 ) -> Result<()> {
     let (previous, mut locator) =
         (workspace.state.get_included()?, Locator::new(&*workspace.files));
-    for key in included.list_unmatched(target.heads.keys()) {
+    let mut tree = None;
+    for key in included.list_unmatched([].iter()) {
         if previous.names_path(key) || locator.is_directory(key)? {
             continue;
         }
         let cause = match target.readable.intersects(key) {
             true => {
                 // A fixed tree may lack a directory that the heads have.
-                let (heads, selection) = (depot.list_heads(key).await?.0, Selection::new(&[key]));
-                if heads.keys().any(|key| selection.contains(key)) {
+                let tree = match &tree {
+                    Some(tree) => tree,
+                    None => {
+                        let prefix = workspace.prefix.join_key(included.get_common_prefix());
+                        tree.insert(depot.cluster.open_tree(&prefix, &TreeSelector::Heads).await?)
+                    }
+                };
+                let selection = Selection::new(&[key]);
+                let has_match = |heads: HeadsByKey| {
+                    future::ready(heads.keys().any(|key| selection.contains(key)))
+                };
+                if depot.stream_heads(tree, &[key.into()]).try_any(has_match).await? {
                     continue;
                 }
                 "matches no file"

@@ -189,7 +189,7 @@ pub async fn discard_changes(
     }
     kept_paths.retain(|path| !named.contains(path));
     report.add_differences(DifferenceKind::Ignored, kept_paths);
-    report.files.extend(discarded.files);
+    report.files.append(discarded.files);
     Ok(has_progress)
 }
 

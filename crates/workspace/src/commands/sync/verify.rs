@@ -271,15 +271,13 @@ pub async fn verify_target(
     report: &mut SyncReport,
 ) -> Result<bool> {
     identify_untracked_files(workspace, depot, &target.heads).await?;
-    // The server accepted the checkpoint, so it has the versions that the checkpoint covers.
-    let accepted = workspace.state.get_checkpoint()?.filter(|_| target.checkpoint.is_some());
-    if accepted.is_none() {
+    if !target.is_fed {
         forget_lost_merges(workspace, depot).await?;
     }
+    // The server accepted the checkpoint, so it has the versions that the checkpoint covers.
     let needs_check = |key: &str| {
-        accepted.as_ref().is_none_or(|checkpoint| {
-            !checkpoint.scope.contains(key) || checkpoint.moved_keys.contains(key)
-        })
+        let is_visible = scope.included.contains(key) && scope.readable.contains(key);
+        target.unconfirmed_keys.as_ref().is_none_or(|keys| !is_visible || keys.contains(key))
     };
     let must_advance = |key: &str| must_advance(scope, target, key);
     let verdicts = verify_bases(workspace, depot, &target.heads, needs_check, must_advance).await?;
