@@ -383,9 +383,12 @@ pub fn confirm_sent_releases(
             ended.insert((key, lock.grant));
         }
     }
-    workspace.state.commit_locks(|locks| {
+    let mut update = Update::default();
+    workspace.state.change_setting(&mut update, setting::LOCKS, |locks| {
         locks.releasing.retain(|(key, grant)| !ended.contains(&(key.clone(), grant.id)))
-    })
+    })?;
+    // A repeated release has no effect.
+    workspace.state.commit_deferred(update)
 }
 
 /// Releases the locks that have ended here.

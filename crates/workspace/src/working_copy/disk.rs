@@ -35,6 +35,9 @@ use crate::working_copy::{
     sync_ancestors,
 };
 
+/// One thread adds at most this many files through one handle of their directory.
+const GROUP_FILE_COUNT_MAX: usize = 32;
+
 pub struct Disk {
     root: PathBuf,
     directory: Directory,
@@ -110,15 +113,18 @@ impl Disk {
         change: impl FnOnce(&Directory, &str) -> io::Result<T>,
     ) -> Result<T> {
         let (directory_location, name) = split_path(location);
-        let apply_change = || {
-            let mut directory = None;
-            for segment in directory_location.split_terminator('/') {
-                directory =
-                    Some(directory.as_ref().unwrap_or(&self.directory).open_child(segment)?);
-            }
+        let apply_change = |directory: Option<Directory>| {
             change(directory.as_ref().unwrap_or(&self.directory), name)
         };
-        apply_change().map_err(|error| self.describe_error(location, error))
+        let result = self.open_directory(directory_location).and_then(apply_change);
+        result.map_err(|error| self.describe_error(location, error))
+    }
+
+    /// Opens the directory `location`, following no symbolic link. It returns `None` for the root.
+    fn open_directory(&self, location: &str) -> io::Result<Option<Directory>> {
+        location.split_terminator('/').try_fold(None, |parent: Option<Directory>, segment| {
+            parent.as_ref().unwrap_or(&self.directory).open_child(segment).map(Some)
+        })
     }
 
     /// Renames the file or the directory `source` to `location`, which must not exist.
@@ -335,10 +341,39 @@ impl WorkingCopy for Disk {
         let synced = durability::map_syncs(staged, |(installation, staged)| {
             (installation, staged.and_then(|staged| staged.sync_content().map(|()| staged)))
         });
-        map_in_parallel(synced, |(Installation { location, expected, .. }, staged)| {
-            let staged = staged.map_err(|error| self.describe_error(location, error))?;
-            self.install_file(staged, location, expected.as_ref())
-        })
+        // Opening a deep directory costs more than adding a small file to it.
+        let (mut groups, mut open_groups) = (Vec::<Vec<_>>::new(), HashMap::new());
+        for (index, (installation, staged)) in synced.into_iter().enumerate() {
+            let directory = split_path(&installation.location).0;
+            let shared = open_groups.get(directory).copied().filter(|&group: &usize| {
+                installation.expected.is_none() && groups[group].len() < GROUP_FILE_COUNT_MAX
+            });
+            let group = shared.unwrap_or_else(|| {
+                groups.push(Vec::new());
+                open_groups.insert(directory, groups.len() - 1);
+                groups.len() - 1
+            });
+            groups[group].push((index, installation, staged));
+        }
+        let install_group = |group: Vec<(usize, &Installation, io::Result<StagedFile>)>| {
+            let directory = self.open_directory(split_path(&group[0].1.location).0);
+            let install = |(index, Installation { location, expected, .. }, staged): (_, &_, _)| {
+                let result = match (staged, &directory) {
+                    (Err(error), _) => Err(self.describe_error(location, error)),
+                    (Ok(staged), Ok(directory)) => {
+                        let directory = directory.as_ref().unwrap_or(&self.directory);
+                        self.install_in(directory, staged, location, expected.as_ref())
+                    }
+                    (Ok(staged), Err(_)) => self.install_file(staged, location, expected.as_ref()),
+                };
+                (index, result)
+            };
+            Vec::from_iter(group.into_iter().map(install))
+        };
+        let mut results =
+            Vec::from_iter(map_in_parallel(groups, install_group).into_iter().flatten());
+        results.sort_unstable_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
     }
 
     fn sync_directories(&self, locations: Vec<String>) -> Result<()> {

@@ -10,7 +10,7 @@ use crate::working_copy::{Installation, WorkingCopy};
 /// A batch ends at either limit. They bound the extra disk space, and what an interruption repeats.
 const BATCH_BYTES_MAX: u64 = 64 << 20;
 
-const BATCH_FILE_COUNT_MAX: usize = 8192;
+const BATCH_FILE_COUNT_MAX: usize = 2048;
 
 #[derive(Default)]
 struct Batch {

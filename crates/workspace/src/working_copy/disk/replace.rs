@@ -32,7 +32,9 @@ pub struct StagedFile {
 
 impl Drop for StagedFile {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        if !self.path.as_os_str().is_empty() {
+            let _ = fs::remove_file(&self.path);
+        }
     }
 }
 
@@ -190,9 +192,10 @@ impl Disk {
     ) -> io::Result<()> {
         let (log, inode, path) = (&self.write_log, staged.stat.inode, self.get_path(location));
         let Some(expected) = expected else {
-            return log.record_move(location, &staged.path, inode, || {
-                directory.add_file(name, &staged.path)
-            });
+            let add_file = || directory.add_file(name, &staged.path);
+            log.record_move(location, &staged.path, inode, add_file)?;
+            staged.path.clear();
+            return Ok(());
         };
         // Only an exchange puts the old file at the staged path.
         if cfg!(unix) {
@@ -228,20 +231,35 @@ impl Disk {
     /// none. Returns metadata that any later write changes.
     pub fn install_file(
         &self,
+        staged: StagedFile,
+        location: &str,
+        expected: Option<&LocalFile>,
+    ) -> Result<Option<FileStat>> {
+        self.change_entry(location, |directory, _| {
+            Ok(self.install_in(directory, staged, location, expected))
+        })?
+    }
+
+    /// Like `install_file`, with the directory of `location`.
+    pub(super) fn install_in(
+        &self,
+        directory: &Directory,
         mut staged: StagedFile,
         location: &str,
         expected: Option<&LocalFile>,
     ) -> Result<Option<FileStat>> {
         let (path, expected) = (self.get_path(location), expected.filter(|e| !e.is_directory()));
-        self.change_entry(location, |directory, name| {
-            let result = self.install_entry((directory, name), location, &mut staged, expected);
+        let entry = (directory, split_path(location).1);
+        let mut install = || {
+            let result = self.install_entry(entry, location, &mut staged, expected);
             if !crosses_volumes(&result) {
                 return result;
             }
             let sibling_path = self.get_sibling_path(location);
             staged = StagedFile::create_copy(&staged.path, sibling_path, staged.mode)?;
-            self.install_entry((directory, name), location, &mut staged, expected)
-        })?;
+            self.install_entry(entry, location, &mut staged, expected)
+        };
+        install().map_err(|error| self.describe_error(location, error))?;
         let stat = FileStat::from_path(&path).ok();
         let stat = stat.map(|stat| FileStat { is_unread: staged.stat.is_unread, ..stat });
         Ok(stat.filter(|stat| stat.is_same_after_rename(&staged.stat)))
