@@ -84,7 +84,13 @@ new path, merges, fetches the texts, applies the policy, and writes each path on
 | `resolve` is a fold of merges. | Its heads have one path, so the merge would add only the mode and the case. Its code is in what history says of a working file that equals a head or a parent, which three values cannot show. Reasoned, not built. |
 | Ids end all inference. | In histories without origins the model gave one file two ids in 2 of about 210 seeds, both with `resolve --into`. A rename beside a new file at its old path is a copy and an edit there. So `find_continuing_copy`, `may_be_reused`, the match by hash after a deletion, and the search through the histories of copied branches stay. |
 | A version replaces its parent if their ids differ. | That rule lost lines in 2 of 3,000 seeds, after passing 6,000. One of a file's two names can be moved over the other, and then is no edit of it although both have one id. The origin decides, and `Ancestry` keeps its inference for versions without one. |
-| The crate shrinks to 14,000 lines. | It did not shrink. The inference that ids replace was about 700 lines, and the merge's adapter, the origins and the migration are more. |
+| The crate shrinks to 14,000 lines. | This work added about 750: the migration from format 4 has 320, and the merge's adapter and the origins outweigh the inference that they replace. |
+
+A tester's search of short histories against a dictionary found two more faults, both older than the merge. A picked rename moved an unrelated file that had its old path, so a match by path alone now needs a content in common.
+And `restore` of a directory stored an edited file's way back as a deletion and an addition, which `undo` could not follow; it now pairs them by id.
+
+A change that renames and edits 3,000 text files, each of which has another edit, took 41 s to pick into a branch and takes 6 s: equal ids spare the logs of both branches. Its undo took 12 s and takes 9 s,
+mostly three reads for each text. That is one run each on a busy machine, the old program being a release build and the new one a debug build.
 
 ### Origins
 

@@ -23,7 +23,7 @@ use crate::commands::sync::update_files;
 use crate::commands::transfer::respell_paths;
 use crate::paths::{join_path, list_directories};
 use crate::plan::ancestry::Ancestry;
-use crate::plan::merge::sides::{FileSides, SavedFile};
+use crate::plan::merge::sides::{FileSides, SavedFile, pair_renamed_files};
 use crate::plan::merge::{MergeOptions, MergePlan};
 use crate::plan::renames::list_moved_files;
 use crate::plan::restore::{
@@ -424,7 +424,8 @@ async fn restore_values(
         let ours = renamed.or(Some(working).filter(|working| working.local.is_some()));
         Ok(FileSides { base: None, ours, theirs })
     };
-    let files = map_concurrently(files, prepare_file).await?;
+    let mut files = map_concurrently(files, prepare_file).await?;
+    pair_renamed_files(&mut files);
     let options = MergeOptions { is_replacement: true, ..MergeOptions::default() };
     let MergePlan { plan, unmergeable, .. } =
         plan_merge(workspace, depot, &load_constraints(workspace)?, files, options).await?;

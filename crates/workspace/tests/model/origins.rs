@@ -2,7 +2,7 @@
 
 use deltastore_client::Version;
 use deltastore_model::{FileId, Origin};
-use deltastore_workspace::commands::{self, SyncOptions};
+use deltastore_workspace::commands::{self, SyncOptions, SyncTarget};
 use deltastore_workspace::{PickPolicy, PickReport, Selection};
 
 use crate::ancestry::{replace_text, save_all, start_project};
@@ -181,5 +181,40 @@ async fn the_hint_for_an_edit_names_the_new_path_of_its_own_file() {
             let file = report.conflicts.first().or(report.unsaved.first()).unwrap();
             assert_eq!(file.moved_to.as_deref(), expected_path, "{first_step}, {edit_steps}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_picked_rename_moves_no_file_that_only_has_its_path() {
+    for (own_steps, is_moved) in [("write x; save", false), ("mv b.txt x; save", false), ("", true)]
+    {
+        let (mut model, ann, _) = start_project().await;
+        let cy = model.users[2].clone();
+        let old_path = if is_moved { PATH } else { "x" };
+        run_steps(&mut model, &ann, &format!("write x; save; mv {old_path} y; save")).await;
+        // The branches share no history, but both began with the same `a.txt`.
+        run_steps(&mut model, &cy, if is_moved { "write a.txt; save" } else { own_steps }).await;
+        let text = cy.files.read_contents()[old_path].clone();
+        let report = apply_change(&cy, 4, PickPolicy::Report).await;
+        assert_eq!(report.unmergeable.is_empty(), is_moved, "{own_steps}");
+        assert_eq!(cy.files.read_contents()[if is_moved { "y" } else { old_path }], text);
+    }
+}
+
+#[tokio::test]
+async fn restore_of_a_tree_renames_the_edited_files_back() {
+    for steps in ["mv a.txt x; write x", "mv a.txt x; mv b.txt a.txt; write x; write a.txt"] {
+        let (mut model, ann, _) = start_project().await;
+        let (contents, file_id) = (ann.files.read_contents(), get_head(&model, &ann, PATH).file_id);
+        run_steps(&mut model, &ann, &format!("{steps}; save")).await;
+        let restore = ann.run_command(Fault::None, async |workspace, depot| {
+            let target = (&SyncTarget::Change(1.into()), Default::default());
+            commands::restore_tree(workspace, depot, &Selection::select_all(), target, false).await
+        });
+        restore.await.unwrap().unwrap();
+        save_all(&mut model, &ann).await;
+        let head = get_head(&model, &ann, PATH);
+        assert_eq!((head.origin, head.file_id), (Some(Origin::Rename), file_id), "{steps}");
+        assert_eq!(ann.files.read_contents(), contents);
     }
 }

@@ -132,7 +132,7 @@ pub async fn locate_branch_file(
         source.fetch_history(keys.iter().cloned().collect())
     )?;
     let source_ids = Vec::from_iter(source_history.iter().map(|version| version.id));
-    let ancestry = Ancestry::new([own_history.clone(), source_history].concat());
+    let ancestry = Ancestry::new([&own_history[..], &source_history].concat());
     // The ancestors include copy sources in a third branch, from which both were created.
     let [file_ids, source_ids] =
         [&[base_id][..], &source_ids].map(|ids| ancestry.collect_ancestors(ids));
@@ -154,10 +154,17 @@ pub async fn locate_branch_file(
         let is_absent = working.is_new() || id.is_some_and(|id| !descends_from(id, &file_ids));
         return Ok(if is_absent { absent } else { working.into() });
     }
-    // Only the path identifies a file that shares no history with any of the source's at `keys`.
+    // Only the path identifies a file that shares no history with any of the source's at `keys`. A rename
+    // would move any file without a conflict, so it also needs a content in common.
+    let ancestors = source_history.iter().filter(|version| file_ids.contains(&version.id));
+    let hashes = HashSet::<_>::from_iter(ancestors.filter_map(|version| version.hash));
     for key in keys {
         let mut versions = own_history.iter().filter(|v| depot.prefix.get_key(&v.path) == key);
-        if versions.any(|version| descends_from(version.id, &source_ids)) {
+        let has_content =
+            versions.clone().filter_map(|v| v.hash).any(|hash| hashes.contains(&hash));
+        if (file.is_renamed() && !has_content)
+            || versions.any(|version| descends_from(version.id, &source_ids))
+        {
             continue;
         }
         let working = observe_keys(workspace, [&*key])?.remove(0);

@@ -2,12 +2,12 @@
 
 use std::hash::Hash;
 
+use deltastore_model::FilePath;
+
 use crate::plan::WorkingFile;
 use crate::plan::renames::pair_unique;
 use crate::plan::tree::{TreeEntry, TreePath};
 use crate::state::file::{Base, FileValue, Source};
-
-use deltastore_model::FilePath;
 
 /// A file of `base` or `theirs`.
 #[derive(Clone)]
@@ -119,4 +119,23 @@ pub fn pair_files(base: Vec<SavedFile>, theirs: Vec<SavedFile>) -> Vec<FileSides
     join_files(&mut files, |saved| saved.source.file_id);
     join_files(&mut files, |saved| Some(saved.get_key().to_owned()));
     files
+}
+
+/// Gives each saved working file among `files`, which are paired by path, the `theirs` with its id. A file
+/// that has another path there is then renamed, even if it was edited.
+pub fn pair_renamed_files(files: &mut Vec<FileSides>) {
+    let (mut leaving, mut arriving) = (Vec::new(), Vec::new());
+    for (index, FileSides { ours, theirs, .. }) in files.iter().enumerate() {
+        let saved = ours.as_ref().filter(|ours| !ours.has_unsaved_work());
+        let our_id = saved.and_then(|ours| ours.file.base?.file_id);
+        let their_id = theirs.as_ref().and_then(|theirs| theirs.source.file_id);
+        if our_id != their_id {
+            leaving.extend(our_id.map(|id| (index, id)));
+            arriving.extend(their_id.map(|id| (index, id)));
+        }
+    }
+    for (old, new) in pair_unique(leaving, arriving) {
+        let (ours, theirs) = (files[old].ours.take(), files[new].theirs.take());
+        files.push(FileSides { base: None, ours, theirs });
+    }
 }
