@@ -67,6 +67,8 @@ def test_released_branches_open_whole_and_continue(release, current, tmp_path):
     current.run_command("save", "-m", "after the upgrade", cwd="edited")
     [saved] = current.run_command("heads", "lines/edited/notes.txt")["heads"]
     assert saved["parents"] == [head["id"]]
+    repeated = current.run_command("branch", "create", "lines/edited", "lines/nested")
+    assert (repeated["change"], repeated["copied_count"]) == (None, 0)
     current.run_command("clone", "lines/tagged", "tagged")
     current.run_command("cherry-pick", "game", "2", cwd="tagged")
     check_files(tmp_path / "tagged", 1)
