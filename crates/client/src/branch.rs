@@ -23,6 +23,8 @@ pub struct BranchOptions {
     pub revision: Option<Revision>,
     /// Takes the newest head of a file whose heads differ. By default, such a file is an error.
     pub takes_newest: bool,
+    /// By default, the message names the source and its revision.
+    pub message: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -97,7 +99,8 @@ impl Client {
             source: source.into(),
             destination: destination.into(),
             takes_newest: options.takes_newest,
-            ..Default::default()
+            number: None,
+            message: options.message.clone().unwrap_or_default(),
         };
         match &options.revision {
             None => {}
@@ -111,7 +114,8 @@ impl Client {
                 }
                 // A tag has one version of each file.
                 (request.number, request.takes_newest) = (reply.tag.number, true);
-                request.message = format_message(source, destination, revision);
+                let create_default = || format_message(source, destination, revision);
+                request.message = options.message.clone().unwrap_or_else(create_default);
             }
         }
         Ok(Some(request))
@@ -136,10 +140,9 @@ impl Client {
     ) -> Result<BranchReport> {
         let (source, destination) = (normalize_prefix(source)?, normalize_prefix(destination)?);
         let request = self.plan_branch_request((&source, &destination), options).await?;
-        let copied =
-            CopiedBranch { client: self, source, destination, takes_newest: options.takes_newest };
+        let copied = CopiedBranch { client: self, source, destination, options };
         let Some(request) = request else {
-            return copied.copy_tree(options.revision.as_ref()).await;
+            return copied.copy_tree().await;
         };
         let CreatedBranchReply { branch, is_new } = match self.send_branch_request(&request).await {
             // An earlier release may have begun the branch as copies.
@@ -147,7 +150,7 @@ impl Client {
                 if error.get_code() == Some(ErrorCode::InvalidRequest)
                     && matches!(copied.find_origin().await, Ok(Some(_))) =>
             {
-                return copied.copy_tree(options.revision.as_ref()).await;
+                return copied.copy_tree().await;
             }
             reply => reply?,
         };

@@ -128,16 +128,22 @@ impl World {
             destination: parse_directory(&plan.destination)?,
             takes_newest: plan.takes_newest,
         };
-        let create = async |node: Arc<Node>| match node
-            .create_branch(node.prepare_branch(request).await?)
-            .await?
-        {
-            (branch, true) => Ok(branch),
-            (_, false) => {
-                Err(ErrorCode::InvalidRequest.with_message("another client's branch is equal"))
-            }
+        let check = async |node: Arc<Node>| node.check_branch(&request).await;
+        let create = async |node: Arc<Node>| {
+            let prepared = node.prepare_branch(request.clone()).await?;
+            let (branch, is_own) = node.create_branch(prepared).await?;
+            let create_error =
+                || ErrorCode::InvalidRequest.with_message("another client has created it");
+            is_own.then_some(branch).ok_or_else(create_error)
         };
-        let result = machine.send_request(("branch", 0), create).await;
+        let result = async {
+            // Without the check, the leader meets the refusals that otherwise only a race causes.
+            if draw_bool(0.5) {
+                machine.send_request(("branch check", 0), check).await?;
+            }
+            machine.send_request(("branch", 0), create).await
+        };
+        let result = result.await;
         tracing::info!("intent={} at {} asks for {plan:?}: {result:?}", intent.index, machine.name);
         let mut history = self.history.lock();
         let mut expected_errors = vec![ErrorCode::Locked];

@@ -13,7 +13,9 @@ use deltastore_model::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{BranchReport, BranchSource, check_tag_coverage, format_message, strip_directory};
+use super::{
+    BranchOptions, BranchReport, BranchSource, check_tag_coverage, format_message, strip_directory,
+};
 use crate::{
     ChangesQuery, Client, Error, ListedFile, Progress, Result, Revision, SaveEntry, SaveRequest,
     SaveSource, Version,
@@ -50,7 +52,8 @@ pub(super) async fn read_first_change(
     let origin = reply.versions.first().and_then(|v| v.attributes.get(BRANCH_ORIGIN_ATTRIBUTE));
     // Only the message tells this destination from a directory above or inside it.
     let origin = parse_origin(origin).filter(|(source, revision)| {
-        fold_path(&first.message) == fold_path(&format_message(source, destination, revision))
+        let last_line = first.message.lines().next_back().unwrap_or_default();
+        fold_path(last_line) == fold_path(&format_message(source, destination, revision))
     });
     Ok(Some(origin.map(|(directory, revision)| BranchSource { directory, revision })))
 }
@@ -59,7 +62,7 @@ pub(super) struct CopiedBranch<'a> {
     pub client: &'a Client,
     pub source: String,
     pub destination: String,
-    pub takes_newest: bool,
+    pub options: &'a BranchOptions,
 }
 
 /// The entries of a whole branch, and the paths that it leaves out.
@@ -121,7 +124,7 @@ impl CopiedBranch<'_> {
 
     fn select_head(&self, file: ListedFile) -> Result<Option<TagEntry>> {
         let ListedFile { path, heads } = file;
-        if !self.takes_newest
+        if !self.options.takes_newest
             && has_conflict(heads.iter().map(|head| (head.hash, &head.attributes)))
         {
             let message = format!(
@@ -163,7 +166,7 @@ impl CopiedBranch<'_> {
         }
         let mut nested_paths = NestedPathFinder::default();
         files.iter().filter(|file| !file.purged).for_each(|file| nested_paths.add_path(&file.path));
-        if !self.takes_newest {
+        if !self.options.takes_newest {
             nested_paths.check_collisions()?;
         }
         let keys =
@@ -201,8 +204,11 @@ impl CopiedBranch<'_> {
         entries: Vec<SaveEntry>,
         is_last: bool,
     ) -> Result<usize> {
-        let (message, entry_count) = (self.format_message(revision), entries.len());
+        let (mut message, entry_count) = (self.format_message(revision), entries.len());
         let idempotency_key = ContentHash::compute(message.as_bytes()).to_string();
+        if let Some(text) = &self.options.message {
+            message = format!("{text}\n\n{message}");
+        }
         let id = self.compute_operation_id(revision);
         let is_first = entries[0].attributes.contains_key(BRANCH_ORIGIN_ATTRIBUTE);
         let mut request =
@@ -308,8 +314,9 @@ impl CopiedBranch<'_> {
         Ok((copied_count, (entries, purged_paths)))
     }
 
-    /// Copies the tree at `fixed_revision`, or else at that of the first run or the present one.
-    pub async fn copy_tree(self, fixed_revision: Option<&Revision>) -> Result<BranchReport> {
+    /// Copies the tree at the revision of the options, or else at that of the first run or the present one.
+    pub async fn copy_tree(self) -> Result<BranchReport> {
+        let fixed_revision = self.options.revision.as_ref();
         let (client, origin) = (self.client, self.find_origin().await?);
         let mut revision = match fixed_revision.or(origin.as_ref()) {
             Some(revision) => revision.clone(),

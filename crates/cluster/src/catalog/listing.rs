@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::cursor::{Pin, create_expiry_error};
 use super::omitted_heads::OmittedHeads;
-use super::snapshot::GetSnapshot;
+use super::snapshot::{GetSnapshot, Snapshot};
 use super::state::CatalogReader;
 use crate::api::{ListPage, ListRequest};
 use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, View, retry_until};
@@ -62,6 +62,26 @@ impl Request for ListFiles {
             Ok(Files { files, omitted, has_more, skipped_end })
         };
         reader.read_at_positions(checked_positions, read).await
+    }
+}
+
+/// Takes a snapshot of one partition, and lists the first page of it in the same round trip.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListFirstFiles {
+    partition: Partition,
+    query: ListQuery,
+}
+
+impl Request for ListFirstFiles {
+    type Handler = CatalogReader;
+    type Reply = (Snapshot, Files);
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
+        let Self { partition, query } = self;
+        let snapshot = GetSnapshot(vec![partition]).serve(reader, view).await?;
+        let positions = BTreeMap::from([(partition, snapshot.position)]);
+        Ok((snapshot, ListFiles { query, positions }.serve(reader, view).await?))
     }
 }
 
@@ -183,24 +203,25 @@ impl CatalogReader {
         prefix: &PathPrefix,
     ) -> Outcome<(Vec<FileHeads>, bool)> {
         let view = self.rpc.get_view();
-        let snapshot = self.rpc.call_peer(&view, peer, GetSnapshot(vec![partition])).await?;
-        let (position, is_ready) = (snapshot.position, snapshot.summaries.contains_key(&partition));
+        let create_query = |after| ListQuery {
+            prefix: prefix.clone(),
+            after,
+            limit: PAGE_ENTRY_COUNT_MAX,
+            includes_deleted: true,
+            ..ListQuery::default()
+        };
+        let request = ListFirstFiles { partition, query: create_query(None) };
+        let (snapshot, mut page) = self.rpc.call_peer(&view, peer, request).await?;
         let mut files = Vec::new();
         loop {
-            let query = ListQuery {
-                prefix: prefix.clone(),
-                after: files.last().map(|file| get_folded_path(file).to_owned()),
-                limit: PAGE_ENTRY_COUNT_MAX,
-                includes_deleted: true,
-                ..ListQuery::default()
-            };
-            let request = ListFiles { query, positions: BTreeMap::from([(partition, position)]) };
-            let mut page = self.rpc.call_peer(&view, peer, request).await?;
             self.restore_heads(&mut page.files, &page.omitted).await?;
             files.extend(page.files);
             if !page.has_more {
-                return Ok((files, is_ready));
+                return Ok((files, snapshot.summaries.contains_key(&partition)));
             }
+            let query = create_query(files.last().map(|file| get_folded_path(file).to_owned()));
+            let positions = BTreeMap::from([(partition, snapshot.position)]);
+            page = self.rpc.call_peer(&view, peer, ListFiles { query, positions }).await?;
         }
     }
 

@@ -21,7 +21,7 @@ pub(crate) use feed::ListChanges;
 pub(crate) use feed_start::FindFeedStart;
 pub(crate) use hash_search::SearchHashes;
 pub(crate) use heads::{GetHeads, GetLog};
-pub(crate) use listing::ListFiles;
+pub(crate) use listing::{ListFiles, ListFirstFiles};
 pub(crate) use log_export::ExportLog;
 pub(crate) use lookup::FindVersions;
 pub(crate) use omitted_heads::OmittedHeads;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{
-    BranchRequest, ChangeId, ClosedTimes, ErrorCode, LogHead, LogOperation, NumberedBranch,
-    Partition, PathPrefix, Result, Site,
+    BranchRequest, ChangeId, ClosedTimes, Error, ErrorCode, LogHead, LogOperation, NumberQuery,
+    NumberedBranch, Partition, PathPrefix, Result, Site,
 };
 use deltastore_store::BranchPlan;
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,20 @@ pub struct PreparedBranch {
     start_time: Instant,
     /// What the listing has left of the request's timeout.
     remaining_time: Duration,
+}
+
+/// Returns the error with which a leader would refuse the request, as of the receiver's log.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckBranch(BranchRequest);
+
+impl Request for CheckBranch {
+    type Handler = DepotLog;
+    type Reply = Option<Error>;
+
+    async fn serve(self, log: &Arc<DepotLog>, _: &Arc<View>) -> Outcome<Option<Error>> {
+        let plan = log.catalog.run_job(false, move |catalog| catalog.plan_branch(&self.0)).await?;
+        Ok(if let BranchPlan::Refuse(error) = plan { Some(error) } else { None })
+    }
 }
 
 /// Makes a ready replica apply and sync a log that ends with a branch.
@@ -138,6 +152,26 @@ impl DepotLog {
         let rules = create_collection_rules(view, depot, view.get_site());
         let replies = self.list_unnumbered(view, depot, &rules).await?;
         Ok((replies.into_iter().flat_map(|(_, ids)| ids).collect(), start_time))
+    }
+
+    /// Fails as the branch of `request` would now. It asks other sites only if this one would refuse.
+    pub async fn check_branch(self: &Arc<Self>, request: &BranchRequest) -> Result<()> {
+        request.validate()?;
+        let (view, depot) = (self.rpc.get_view(), request.destination.get_depot());
+        self.check_reachable_voters(&view, view.layout.get_partition(depot), "branches")?;
+        let find_refusal = |query| async move {
+            let (peer, _) = self.locate_number(depot, query).await?;
+            let check = CheckBranch(request.clone());
+            self.rpc.call_unless_silent(&self.rpc.get_view(), &peer, check).await
+        };
+        let check = |_| async {
+            if find_refusal(NumberQuery::Last).await?.is_none() {
+                return Ok(None);
+            }
+            find_refusal(NumberQuery::LastFrom(self.number_saved_changes(depot).await?.number))
+                .await
+        };
+        retry_until(Instant::now() + REQUEST_TIMEOUT, check).await?.map_or(Ok(()), Err)
     }
 
     /// Lists the saves that need numbers before the branch of `request`. The leader could do that too, but

@@ -13,7 +13,7 @@ mod save_check;
 mod state;
 mod worker;
 
-pub(crate) use branches::{ConfirmBranch, ListBranches};
+pub(crate) use branches::{CheckBranch, ConfirmBranch, ListBranches};
 pub use branches::{CreatedBranch, PreparedBranch};
 pub(crate) use commands::{ListUnnumbered, SubmitCommand};
 pub(crate) use lock_confirmation::ConfirmLocks;

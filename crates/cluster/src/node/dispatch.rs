@@ -12,7 +12,7 @@ use crate::announcement::{AnnounceRecords, ListRecordPaths};
 use crate::audit::RunPass;
 use crate::catalog::{
     ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListCopies,
-    ListFiles, RepairFrom, SearchHashes,
+    ListFiles, ListFirstFiles, RepairFrom, SearchHashes,
 };
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
@@ -22,8 +22,8 @@ use crate::content::{
     SelectHeldKeys,
 };
 use crate::depot_log::{
-    ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches, ListLocks,
-    ListMerges, ListUnnumbered, SubmitCommand,
+    CheckBranch, ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches,
+    ListLocks, ListMerges, ListUnnumbered, SubmitCommand,
 };
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
@@ -154,6 +154,8 @@ define_request_kinds! {
     120 => ListBranches at depot_log,
     121 => ListMerges at depot_log,
     122 => ConfirmBranch at depot_log,
+    123 => CheckBranch at depot_log,
+    124 => ListFirstFiles at catalog_reader,
     130 => FindFeedStart at catalog_reader,
     131 => FindSharedNumber at trees,
 }

@@ -65,6 +65,11 @@ impl Node {
         self.depot_log.submit_lock_request(request).await
     }
 
+    /// Fails as the branch of `request` would now. It changes nothing but the numbers of saves.
+    pub async fn check_branch(&self, request: &BranchRequest) -> Result<()> {
+        self.depot_log.check_branch(request).await
+    }
+
     /// Makes the reads that precede `create_branch`. It changes nothing.
     pub async fn prepare_branch(&self, request: BranchRequest) -> Result<PreparedBranch> {
         self.depot_log.prepare_branch(request).await

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use deltastore_cluster::ListRequest;
 use deltastore_model::api::*;
-use deltastore_model::{ErrorCode, FilePath, NodeState, PathPrefix, Result, Site, fold_path};
+use deltastore_model::{ErrorCode, FilePath, NodeState, Result, Site, fold_path};
 use tokio::time::{Instant, sleep};
 
 use super::administration::ADMINISTRATION_BODY_BYTES_MAX;
+use super::branches::{create_prefix, parse_directory};
 use super::tag_creation::compute_request_id;
 use crate::auth::{RULES_AGE_MAX, check_rule_path, list_last_edits};
 use crate::http::*;
@@ -60,15 +61,14 @@ pub async fn list_policies(call: &mut Call) -> HandlerResult {
 /// The mapping is stored before the rules are read, and a denial is stored before its confirmation
 /// reads the edits. So of a concurrent mapping and denial, one confirms both.
 pub async fn register_branch(call: &Call, source: &FilePath, destination: &FilePath) -> Result<()> {
-    let to_prefix = |path: &FilePath| PathPrefix::from_folded(&format!("{}/", path.get_folded()));
-    call.principal.check_read_all(&to_prefix(source))?;
-    call.principal.check_write_all(&to_prefix(destination))?;
+    call.principal.check_read_all(&create_prefix(source))?;
+    call.principal.check_write_all(&create_prefix(destination))?;
     let Service { node, revocations, .. } = &*call.service;
     let mapping =
         BranchMapping { source: source.to_string(), destination: destination.to_string() };
     // Otherwise a mistyped destination would hide files that are no copies.
     let request = ListRequest {
-        prefix: to_prefix(destination),
+        prefix: create_prefix(destination),
         cursor: None,
         limit: 1,
         includes_deleted: true,
@@ -111,7 +111,6 @@ pub async fn register_branch(call: &Call, source: &FilePath, destination: &FileP
 pub async fn map_branch(call: &mut Call) -> HandlerResult {
     let BranchMapping { source, destination } =
         call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
-    let parse = |path: &str| FilePath::parse(path.strip_suffix('/').unwrap_or(path));
-    register_branch(call, &parse(&source)?, &parse(&destination)?).await?;
+    register_branch(call, &parse_directory(&source)?, &parse_directory(&destination)?).await?;
     Ok(create_empty_response())
 }

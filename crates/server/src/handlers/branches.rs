@@ -20,6 +20,10 @@ pub fn parse_directory(text: &str) -> Result<FilePath> {
     FilePath::parse(text.strip_suffix('/').unwrap_or(text))
 }
 
+pub fn create_prefix(directory: &FilePath) -> PathPrefix {
+    PathPrefix::from_folded(&format!("{}/", directory.get_folded()))
+}
+
 pub async fn create_branch(call: &mut Call) -> HandlerResult {
     call.principal.check_write_any()?;
     let body: CreateBranchRequest = call.read_json(BODY_BYTES_MAX).await?;
@@ -40,6 +44,10 @@ pub async fn create_branch(call: &mut Call) -> HandlerResult {
     if !call.principal.identity.grant.admin {
         call.access.rule_set.policies.check_branch(&request.source, &request.destination)?;
     }
+    call.principal.check_read_all(&create_prefix(&request.source))?;
+    call.principal.check_write_all(&create_prefix(&request.destination))?;
+    // The mapping of the rights stays after a refusal, which only a race should thus cause.
+    call.service.node.check_branch(&request).await?;
     let (node, registration) =
         (&call.service.node, register_branch(call, &request.source, &request.destination));
     let (prepared, ()) =

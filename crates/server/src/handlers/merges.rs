@@ -2,17 +2,11 @@
 
 use deltastore_cluster::EntryRequest;
 use deltastore_model::api::{MergeDocument, MergeQuery, MergeReply, MergeRequest};
-use deltastore_model::{
-    BranchMerge, ChangeHeader, FilePath, NumberQuery, PathPrefix, Result, SourceTree,
-};
+use deltastore_model::{BranchMerge, ChangeHeader, NumberQuery, Result, SourceTree};
 
-use super::branches::parse_directory;
+use super::branches::{create_prefix, parse_directory};
 use crate::http::*;
 use crate::service::Call;
-
-fn create_prefix(directory: &FilePath) -> PathPrefix {
-    PathPrefix::from_folded(&format!("{}/", directory.get_folded()))
-}
 
 /// Returns the record of `request` for a change with `header` and `entries`.
 pub async fn resolve_merge(

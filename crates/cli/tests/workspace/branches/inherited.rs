@@ -81,6 +81,9 @@ fn a_taken_destination_and_a_source_with_a_conflict_are_refused() {
     ann.run_json(&["changes"], 0);
     bob.save_file("main/a", "bob", 3);
     assert!(create_branch(&ann, "game/main", "game/r1", 3).contains("game/main/a"));
+    // That has numbered the second save, so this refusal precedes the mapping of the rights.
+    create_branch(&ann, "game/main", "game/unmapped", 3);
+    assert!(!ann.run_json(&["access", "list"], 0).to_string().contains("game/unmapped"));
     ann.run_json(&["branch", "create", "game/main", "game/r1", "--on-conflict", "newest"], 0);
     assert_eq!(ann.run_text(&["get", "game/r1/a", "-o", "-"], 0), "bob");
 }
@@ -96,4 +99,19 @@ fn a_token_lists_only_the_branches_in_which_it_reads() {
     assert_eq!(list_fields(&branches, "destination"), ["game/open/"]);
     create_branch(&ada, "game/open", "game/ada", 1);
     create_branch(&ada, "game/open/art", "game/ada", 0);
+}
+
+#[test]
+fn a_branch_takes_a_message_also_if_it_is_copied() {
+    let (_cluster, ann, _) = start_pair(&[("main/a", "1")]);
+    for destination in ["game/r1", "release"] {
+        ann.run_json(&["policy", "set", destination, "--message-pattern", "^T-1"], 0);
+        ann.run_json(&["branch", "create", "game/main", destination, "-m", "T-1"], 0);
+        let changes = ann.run_json(&["changes", destination], 0)["changes"].take();
+        assert!(list_fields(&changes, "message")[0].starts_with("T-1"), "{changes}");
+        assert_eq!(
+            ann.run_json(&["branch", "create", "game/main", destination], 0)["is_new"],
+            false
+        );
+    }
 }
