@@ -81,3 +81,8 @@ A feed pages through the files of a new branch. Expiring its cursor would have b
 ## Merges
 
 The index orders the merges between two directories by source number. The newest *change* would be the wrong base: a merge that was prepared earlier can be saved later. A merge whose digest the source's log contradicts, after a restore, is skipped.
+
+## Simulation
+
+2,500 seeds created 9,516 branches, 3,770 of them of inherited files. One violated a checker: seed 500000000474 gave a retried save, not a branch, a time between its attempts. The leader probably had the stamp of the abandoned
+attempt and raised it to the previous number's time, which the checker does not allow. That is not confirmed, and the checker is unchanged. The sweep preceded the check at the asking site, which changed the seeds' runs.
