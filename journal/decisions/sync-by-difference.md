@@ -27,3 +27,26 @@ Running the whole planner on each range of keys was rejected without building it
 The list of written files, which `--json` prints, goes to a temporary file. The model runs with batches of two files.
 
 The progress bar starts again with each batch, since the total size is unknown until the listing ends. A difference is still held whole, at about 3 KB a file.
+
+## Measured
+
+`tmpfs`, 700-byte files, 80 ms, release builds, one node a site. The load average was 180 to 260 on 32 cores, so wall times are upper bounds. Single runs; those of 0.3.1 were
+taken earlier on eight busy cores.
+
+| one million files | 0.3.1: wall s; MB | now: wall s; client CPU s; MB |
+|---|---|---|
+| `sync` of nothing; of one change | 0.3; 280 | 0.03 to 0.06; 0.01 to 0.04; 24 |
+| `save` of one named file | about 1 | 0.16 to 0.28; 0.04; 25 |
+| the first `save` after the bulk save | 15; 1,774 | 9.6; 7.0; 58, and the next 11.7; 7.2; 60 |
+| from a number or a tag to the heads | 20 to 26; 2,648 | 0.08 to 0.15; 0.05; 25 |
+| `sync --tag` | 22; 1,260 | 2.4; 5.1; 60, which is one scan |
+| `tag create` | 16; 2,425 | 9.3 to 15.7; 5.5 to 6.1; 60 |
+| `clone` | 60; 4,135 | 148; 118; 154 |
+
+A node still reads the whole tree to store a tag, and once more when it first serves it: 8 to 12 s each, under that load. At 500 saves a second, none of 12 syncs left the feed or failed.
+
+**The clone misses its goal of half of git's time.** For 100,000 files, alternately, the old client took 13.2 and 13.2 CPU s and 440 MB, and the new one 12.1 and 11.7 s and 145 MB. Git took 4.5 CPU s.
+I had expected the listing to be much of the cost. Two thirds are system calls: about 28 for each file, which is written elsewhere, stamped, synced, logged and renamed. Opening each directory once for 32 files, and
+dropping a needless `unlink`, then cut the opens from 9.6 to 3.2 a file; that was counted, not timed. Not tried: building a new directory aside and renaming it once, and planning one batch while another downloads.
+
+A scan is no faster: 0.55 to 0.74 CPU s for 100,000 files, against 0.52 with the state in memory.

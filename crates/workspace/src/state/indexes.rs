@@ -125,3 +125,58 @@ impl State {
         Ok(self.iterate_entries(range.map_err(|error| self.describe_error(error))?, prefix.len()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use deltastore_model::{ContentHash, StorageKey};
+
+    use super::*;
+    use crate::state::file::{Base, FileValue};
+    use crate::state::table::storage::DiskStateFile;
+
+    fn create_file(index: u64) -> FileState {
+        let hash = ContentHash::compute(&index.to_le_bytes());
+        let value = FileValue::new(hash, INDEXED_BYTES_MIN + index / 100, &Default::default());
+        let storage_key = StorageKey([(index % 250) as u8; 8]);
+        let base = Some(Base { value: Some(value), storage_key, ..Base::default() });
+        FileState {
+            base,
+            is_open: index == 7,
+            ..FileState::create_untracked(&format!("{index:04}"))
+        }
+    }
+
+    fn list_keys<'a>(records: impl Iterator<Item = Result<FileRecord<'a>>>) -> Vec<String> {
+        records.map(|record| record.unwrap().get_key().into()).collect()
+    }
+
+    #[test]
+    fn the_indexes_find_distant_files_and_follow_their_changes() {
+        let (directory, mut update) = (tempfile::tempdir().unwrap(), Update::default());
+        (0..1000).map(create_file).for_each(|file| update.put_file(&file.path, &file));
+        let file = Arc::new(DiskStateFile(directory.path().join("state")));
+        let mut state = State::create(file, false, update).unwrap();
+        let content = create_file(7).get_base_value().unwrap().content;
+        let suffix = StorageKey([7; 8]).get_suffix();
+        let similar = list_keys(state.iterate_similar_sizes(content).unwrap());
+        assert!(similar.contains(&"0007".into()) && similar.len() < 30, "{similar:?}");
+        assert_eq!(list_keys(state.iterate_key_suffix(&suffix)), ["0007", "0257", "0507", "0757"]);
+        assert_eq!(state.list_marked_files(&Selection::select_all()).unwrap().len(), 1);
+        let nearby = list_keys(state.iterate_nearby(vec!["0900", "0100"], 2).unwrap());
+        assert!(nearby.is_sorted() && nearby.len() < 50, "{nearby:?}");
+        assert!(
+            ["0098", "0102", "0898", "0902"].iter().all(|key| nearby.contains(&key.to_string()))
+        );
+
+        let mut update = Update::default();
+        update.put_file("0007", &create_file(8));
+        update.put_file("0507", &FileState::default());
+        state.commit_update(update).unwrap();
+        assert!(!list_keys(state.iterate_similar_sizes(content).unwrap()).contains(&"0507".into()));
+        assert_eq!(list_keys(state.iterate_key_suffix(&suffix)), ["0257", "0757"]);
+        assert!(state.list_marked_files(&Selection::select_all()).unwrap().is_empty());
+        assert_eq!(state.count_tracked_files().unwrap(), 999);
+    }
+}

@@ -260,7 +260,10 @@ impl<'a> Migration<'a> {
 mod tests {
     use std::fs;
     use std::path::Path;
+    use std::sync::Arc;
 
+    use super::{Deviation, State};
+    use crate::state::table::storage::DiskStateFile;
     use crate::{FileMode, STATE_DIRECTORY, Selection, Workspace};
 
     /// Written by version 0.1.0, whose `save` of `edited` and `sync` of `synced` were both killed.
@@ -298,6 +301,30 @@ mod tests {
         let bytes = fs::read(root.path().join(STATE_DIRECTORY).join("state")).unwrap();
         assert_eq!(bytes[..8], *b"DSWS\x05\0\0\0");
         check_workspace(root.path());
+    }
+
+    /// Written by version 0.3.1: after a sync, `saved` was saved, and `source` was renamed to `moved`.
+    #[test]
+    fn format_4_gets_its_indexes_and_keeps_its_checkpoint() {
+        let directory = tempfile::tempdir().unwrap();
+        let (path, bytes) = (directory.path().join("state"), include_bytes!("format-4.state"));
+        fs::write(&path, bytes).unwrap();
+        for is_read_only in [true, false, true] {
+            let was_converted = fs::read(&path).unwrap() != bytes;
+            let state = State::open(Arc::new(DiskStateFile(path.clone())), is_read_only).unwrap();
+            assert_eq!(fs::read(&path).unwrap() != bytes, was_converted || !is_read_only);
+            let (all, checkpoint) =
+                (Selection::select_all(), state.get_checkpoint().unwrap().unwrap());
+            assert_eq!(
+                (checkpoint.cursor.is_some(), checkpoint.position.unwrap().number),
+                (true, 1)
+            );
+            assert!(state.list_deviations(&all).unwrap().get("saved") == Some(&Deviation::Moved));
+            let marked = state.list_marked_files(&all).unwrap();
+            assert_eq!(Vec::from_iter(marked.iter().map(|(key, _)| key)), ["moved"]);
+            assert_eq!(state.list_lockable_keys().unwrap(), ["sub/.deltastorelockable"]);
+            assert_eq!(state.count_tracked_files().unwrap(), 5);
+        }
     }
 
     #[test]

@@ -53,6 +53,15 @@ async fn no_move_between_heads_numbers_and_tags_lists_the_tree() {
             assert_eq!(&bob.files.read_contents(), expected, "{:?} {target:?}", first.0);
         }
     }
+    for (target, _) in &trees {
+        let options = SyncOptions { target: target.clone(), ..Default::default() };
+        let sync_part = bob.run_command(Fault::None, async |workspace, depot| {
+            commands::sync_files(workspace, depot, &Selection::new(&["b.txt"]), &options).await
+        });
+        sync_part.await.unwrap().unwrap();
+        sync_all(&bob, Fault::None, &SyncOptions::default()).await;
+        assert_eq!(bob.files.read_contents(), ann.files.read_contents());
+    }
     assert_eq!(model.store.borrow().listing_count.get(), listing_count);
 }
 

@@ -265,6 +265,10 @@ pub async fn open_target(
         Resolved::Position(position) => {
             let (prefix, number) = (depot.prefix.as_str(), position.number);
             let tree = &Tree { position: position.clone(), ..Tree::at_number(prefix, number) };
+            // A sync of a part leaves the position by which the next poll confirms the checkpoint.
+            let keeps_position =
+                !selection.is_all() && baseline.as_ref().is_some_and(|b| b.number.is_some());
+            let position = if keeps_position { known.position.clone() } else { Some(position) };
             let (incomplete_change, files) = futures::try_join!(
                 depot.cluster.find_incomplete_change(prefix, number),
                 read_tree(state, depot, scope, baseline, tree)
@@ -272,7 +276,7 @@ pub async fn open_target(
             let pin = Some(Pin::Change(number));
             let number = selection.is_all().then_some(number);
             let number = WorkspaceNumber { number, has_later_changes: false };
-            let numbering = Numbering { position: Some(position), number, ..known };
+            let numbering = Numbering { position, number, ..known };
             Target { numbering, pin, incomplete_change, ..files }
         }
     };

@@ -79,10 +79,13 @@ pub async fn fetch_heads(
     let mut numbering = state.add_changes(known, &heads, &numbered_ids, position.clone())?;
     numbering.number.has_later_changes |= position.is_none() && !heads.is_empty();
     // Without an earlier number, the deviations of the files that the feed omits are unknown.
-    let is_known = checkpoint.position.is_some() || !numbering.number.has_later_changes;
+    let is_known = |position: &DepotPosition| match &checkpoint.position {
+        Some(earlier) => earlier.number <= position.number,
+        None => !numbering.number.has_later_changes,
+    };
     Ok(Target {
         deviations: update_deviations(deviations.clone(), &heads, &numbered_ids),
-        position: position.filter(|_| is_known).or(checkpoint.position.clone()),
+        position: position.filter(is_known).or(checkpoint.position.clone()),
         cursor: Some(feed.feed_cursor),
         unconfirmed_keys: Some(moved_keys),
         is_fed: true,
