@@ -30,6 +30,10 @@ impl CountingProxy {
         [("DELTASTORE_URL", self.url.clone()), ("DELTASTORE_DISCOVER_NODES", "false".into())]
     }
 
+    pub fn get_url(&self) -> &str {
+        &self.url
+    }
+
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count.load(Relaxed)
     }

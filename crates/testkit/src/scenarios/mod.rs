@@ -4,6 +4,7 @@ pub(crate) mod assets;
 mod day;
 mod disturbance;
 mod end_to_end;
+mod large_tree;
 mod large_version;
 mod many_files;
 mod mount;
@@ -51,6 +52,8 @@ pub enum Scenario {
     },
     /// Sync by number, diff, changes, tags and a branch of a large workspace with a long history
     Numbers(peers::NumbersArguments),
+    /// Listings, tags, a branch, a build farm and a large rename in a tree of millions of files
+    LargeTree(large_tree::Arguments),
     /// First byte, ranges, cold reads and node memory for a very large file
     LargeVersion(large_version::Arguments),
     /// Many files pass the depth limit in the same minute
@@ -132,6 +135,7 @@ impl Bench {
             Scenario::Numbers(arguments) => peers::run_numbers(self, arguments).await,
             Scenario::EndToEnd(arguments) => end_to_end::run_end_to_end(self, arguments).await,
             Scenario::Status { files } => peers::run_status(self, files).await,
+            Scenario::LargeTree(arguments) => large_tree::run_large_tree(self, arguments).await,
             Scenario::LargeVersion(arguments) => {
                 large_version::run_large_version(self, arguments).await
             }

@@ -8,4 +8,5 @@ mod workspace;
 
 pub use assets::{PeerEdit, list_asset_peers, measure_peer_edits};
 pub use numbers::{Arguments as NumbersArguments, run_numbers};
+pub use sandbox::Sandbox;
 pub use workspace::run_status;
