@@ -1,17 +1,14 @@
 //! Trees: the heads, a change number or a tag. Each is a numbered tree, whose pages any node serves,
 //! and the few files that differ from it.
 
+mod comparison;
 mod directories;
 mod overlay;
 mod pages;
 
 use std::collections::BTreeMap;
 
-use deltastore_model::api::{
-    self, ChangeTable, DiffQuery, DiffReply, FileDifference, TreeBaseQuery, TreeBaseReply,
-    TreePageQuery, TreeVersion,
-};
-use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
+use deltastore_model::api::{self, TreeBaseQuery, TreeBaseReply, TreePageQuery};
 use deltastore_model::{ErrorCode, FilePath, PathPrefix, PathRange, PathSet, fold_path};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt, future};
@@ -22,7 +19,7 @@ pub use self::directories::DirectoryListing;
 use self::overlay::{FileMap, apply_overrides, index_files, select_under};
 use crate::catalog::{get_prefix_route, restart_on_expiry};
 use crate::transport::Request;
-use crate::{Client, DepotPosition, Error, ListedFile, Result, Tag, Version};
+use crate::{Client, DepotPosition, ListedFile, Result, Tag};
 
 /// The batches that `stream_tree` fetches ahead of its reader.
 const PREFETCHED_BATCH_COUNT: usize = 4;
@@ -42,15 +39,6 @@ impl std::fmt::Display for Revision {
         match self {
             Self::Number(number) => write!(formatter, "change {number}"),
             Self::Tag(name) => write!(formatter, "tag {name}"),
-        }
-    }
-}
-
-impl Revision {
-    fn to_parameters(&self) -> (Option<u64>, Option<String>) {
-        match self {
-            Self::Number(number) => (Some(*number), None),
-            Self::Tag(name) => (None, Some(name.clone())),
         }
     }
 }
@@ -131,12 +119,6 @@ impl Tree {
             .map(|(key, file)| (key.clone(), file.clone()))
             .collect()
     }
-}
-
-fn join_versions(changes: &ChangeTable, versions: Vec<TreeVersion>) -> Result<Vec<Version>> {
-    let versions: Option<_> =
-        versions.into_iter().map(|version| changes.join_version(version)).collect();
-    versions.ok_or_else(|| Error::InvalidReply("a page lacks the change of a version".into()))
 }
 
 impl Client {
@@ -258,32 +240,6 @@ impl Client {
         self.stream_tree(&Tree::at_number(prefix, number), prefix, includes_deleted)
             .try_concat()
             .await
-    }
-
-    /// Returns the files under `prefix` whose heads differ, in order of their folded paths.
-    pub async fn compare_trees(
-        &self,
-        prefix: &str,
-        from: &Revision,
-        to: &Revision,
-    ) -> Result<Vec<FileDifference<Version>>> {
-        let ((from, from_tag), (to, to_tag)) = (from.to_parameters(), to.to_parameters());
-        let limit = Some(PAGE_ENTRY_COUNT_MAX);
-        let mut query =
-            DiffQuery { prefix: prefix.into(), from, from_tag, to, to_tag, limit, cursor: None };
-        let mut files = Vec::new();
-        loop {
-            let page: DiffReply = self.query_depot("/v1/diff", prefix, &query).await?;
-            for FileDifference { path, from, to } in page.files {
-                let [from, to] = [from, to].map(|heads| join_versions(&page.changes, heads));
-                files.push(FileDifference { path, from: from?, to: to? });
-            }
-            query.cursor = page.next_cursor;
-            if query.cursor.is_none() {
-                files.sort_by(|left, right| left.path.get_folded().cmp(right.path.get_folded()));
-                return Ok(files);
-            }
-        }
     }
 }
 

@@ -4,7 +4,8 @@ use std::path::PathBuf;
 
 use clap::Args;
 use deltastore_client::{
-    ChangeSelector, Client, FileDifference, Revision, Version, VersionReference, ignore_error,
+    ChangeSelector, Client, FileDifference, Revision, TreeSelector, Version, VersionReference,
+    ignore_error, normalize_prefix,
 };
 use deltastore_model::{ContentHash, ErrorCode, FilePath, VersionId};
 use deltastore_workspace::{FileMode, commands};
@@ -34,6 +35,9 @@ pub struct DiffArguments {
     /// Compare this file or directory [default: the prefix of the workspace, or else of a tag]
     #[arg(long)]
     prefix: Option<String>,
+    /// Compare the directory at A with this one at B, such as a branch; without A and B, their heads
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "paths")]
+    to_prefix: Option<String>,
     /// Also show the changed lines of text files
     #[arg(long, short)]
     patch: bool,
@@ -119,6 +123,25 @@ async fn compare_revisions(
     }
 }
 
+/// Compares the directory `prefixes[0]` with `prefixes[1]`, at `revisions` if there are two.
+async fn compare_directories(
+    client: &Client,
+    prefixes: [&str; 2],
+    revisions: &[String],
+) -> anyhow::Result<Vec<FileDifference<Version>>> {
+    let open_tree = async |index: usize| {
+        let prefix = normalize_prefix(prefixes[index])?;
+        check_path(client, &prefix).await?;
+        let selector = match revisions.get(index) {
+            Some(text) => resolve_revision(client, &prefix, text).await?.into(),
+            None => TreeSelector::Heads,
+        };
+        anyhow::Ok(client.open_tree(&prefix, &selector).await?)
+    };
+    let (from, to) = tokio::try_join!(open_tree(0), open_tree(1))?;
+    Ok(client.compare_directories(&from, &to).await?)
+}
+
 fn get_tag_name(text: &str) -> &str {
     text.strip_prefix(TAG_MARKER).unwrap_or(text)
 }
@@ -193,11 +216,16 @@ fn write_file(text: &mut String, file: &ChangedFile) {
     write_lines(text, file.patch.as_deref().unwrap_or_default());
 }
 
-async fn list_changed_files(
+async fn list_differences(
     client: &Client,
     arguments: &DiffArguments,
-) -> anyhow::Result<Vec<ChangedFile>> {
+) -> anyhow::Result<Vec<FileDifference<Version>>> {
     let scope = find_scope(client, arguments).await?;
+    if let Some(text) = &arguments.to_prefix {
+        let to_prefix = PathScope::locate(text, client).await?.prefix;
+        return compare_directories(client, [&scope.prefix, &to_prefix], &arguments.revisions)
+            .await;
+    }
     let revisions = [0, 1].map(|index| arguments.revisions[index].as_str());
     let mut files = compare_revisions(client, &scope.prefix, revisions).await?;
     if arguments.prefix.is_some() {
@@ -206,6 +234,14 @@ async fn list_changed_files(
             check_path(client, &scope.prefix).await?;
         }
     }
+    Ok(files)
+}
+
+async fn list_changed_files(
+    client: &Client,
+    arguments: &DiffArguments,
+) -> anyhow::Result<Vec<ChangedFile>> {
+    let files = list_differences(client, arguments).await?;
     let describe_file = async |(kind, file): (_, FileDifference<Version>)| {
         let patch = if arguments.patch { create_patch(client, &file).await? } else { None };
         let describe_head = |Version { id, hash, size, .. }| Head { id, hash, size };
@@ -247,7 +283,10 @@ fn print_unsaved_work(paths: &[PathBuf], context: &Context) -> anyhow::Result<Ex
 }
 
 pub fn run_diff(arguments: DiffArguments, context: &Context) -> anyhow::Result<ExitStatus> {
-    if arguments.revisions.len() < 2 {
+    if arguments.to_prefix.is_some() && arguments.revisions.len() == 1 {
+        let message = "--to-prefix needs two changes or tags, one for each directory, or none";
+        return Err(ErrorCode::InvalidRequest.with_message(message).into());
+    } else if arguments.to_prefix.is_none() && arguments.revisions.len() < 2 {
         let paths = arguments.revisions.into_iter().map(PathBuf::from).chain(arguments.paths);
         return print_unsaved_work(&Vec::from_iter(paths), context);
     }
