@@ -48,6 +48,9 @@ pub struct Settings {
     /// The contents of a site follow its catalog over the WAN, and start when at most this many
     /// changes remain to be copied: about two seconds of work, in which their transfer speeds up.
     pub overlapped_change_count: u64,
+    /// A change with this many entries is staged before its commit. Only tests change it.
+    #[serde(skip)]
+    pub staged_entry_count_min: usize,
 }
 
 impl Settings {
@@ -103,6 +106,7 @@ impl Default for Settings {
             inventory_page_length: 16_384,
             repair_queue_length: 100_000,
             overlapped_change_count: 100_000,
+            staged_entry_count_min: 4096,
         }
     }
 }

@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use deltastore_model::{ErrorCode, Name};
-use deltastore_scheduler::JobClass;
+use deltastore_runtime::watch;
+use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::{Catalog, ContentStore, StoreError};
 use derive_new::new;
 use parking_lot::Mutex;
@@ -20,6 +21,9 @@ use crate::worker::{Worker, WorkerState};
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// The pause after a sync that several callers shared, which makes the next batch larger.
 const BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// The sizes that the scheduler assumes for a listing of several pages, and for one of them.
+const LISTING_BYTES: u64 = 128 << 20;
+const PAGE_JOB_BYTES: u64 = 4 << 20;
 
 /// What the catalog and the content store have in common.
 pub(crate) trait Store: Send + Sync + 'static {
@@ -116,6 +120,9 @@ pub(crate) struct Storage<S> {
     store: S,
     #[new(default)]
     queue: Mutex<SyncQueue>,
+    /// The long writes in progress, which block every other write.
+    #[new(default)]
+    long_write_count: watch::Sender<usize>,
     #[new(default)]
     needs_recovery: AtomicBool,
     /// The attempts to recover, except those that lacked space.
@@ -162,13 +169,53 @@ impl<S: Store> Storage<S> {
         self.check_result(operation(&self.store))
     }
 
+    /// Runs the long write `operation` on this thread, which may block. Meanwhile short jobs stay off the
+    /// async threads: if all of those waited for the store, peers would take this node for dead.
+    pub fn run_long_write<T>(
+        &self,
+        operation: impl FnOnce(&S) -> Result<T, StoreError>,
+    ) -> Outcome<T> {
+        self.long_write_count.send_modify(|count| *count += 1);
+        let result = operation(&self.store);
+        self.long_write_count.send_modify(|count| *count -= 1);
+        self.check_result(result)
+    }
+
+    /// Waits until a short write on this thread is unlikely to block.
+    pub async fn wait_for_long_writes(&self) {
+        if !self.accepts_short_job() {
+            let _ = self.long_write_count.subscribe().wait_for(|&count| count == 0).await;
+        }
+    }
+
+    /// Returns whether a short write may run on an async thread now.
+    pub fn accepts_short_job(&self) -> bool {
+        *self.long_write_count.borrow() == 0
+    }
+
     /// Runs `operation`: on this thread if `is_short`, else where it may block.
     pub async fn run_job<T: Send + 'static>(
         self: &Arc<Self>,
         is_short: bool,
         operation: impl FnOnce(&S) -> Result<T, StoreError> + Send + 'static,
     ) -> Outcome<T> {
+        let is_short = is_short && self.accepts_short_job();
         self.executor.run_job(self, is_short, |storage| storage.access_store(operation)).await
+    }
+
+    /// Runs `operation`, which reads a page of a listing. A page after the first belongs to a large
+    /// request, so a few run at a time, shared fairly between users, and smaller requests pass them.
+    pub async fn run_page_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        is_later_page: bool,
+        operation: impl FnOnce(&S) -> Result<T, StoreError> + Send + 'static,
+    ) -> Outcome<T> {
+        if !is_later_page {
+            return self.run_job(false, operation).await;
+        }
+        JobContext::get_current().raise_size(LISTING_BYTES);
+        let read = |storage: &Self| storage.access_store(operation);
+        self.executor.run_queued_job(self, PAGE_JOB_BYTES, read).await
     }
 
     /// Converts the result of an operation, and starts recovery if it shows the need for one.

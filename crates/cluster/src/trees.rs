@@ -11,7 +11,7 @@ use deltastore_model::{
 };
 use deltastore_store::{
     Catalog, ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery,
-    VersionCursor,
+    FileSelection, IrregularFile, VersionCursor,
 };
 use derive_new::new;
 use serde::{Deserialize, Serialize};
@@ -42,9 +42,15 @@ impl Request for CompareTrees {
     type Handler = Trees;
     type Reply = (ComparisonPage, [OmittedHeads; 2]);
 
+    fn is_bulk(&self) -> bool {
+        use FileSelection::{Changed, ChangedWithin};
+        matches!(self.0.selection, Changed(Some(_)) | ChangedWithin(_, Some(_)))
+    }
+
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let mut page =
-            trees.catalog.run_job(false, move |catalog| catalog.compare_trees(&self.0)).await?;
+        let is_later_page = self.is_bulk();
+        let compare = move |catalog: &Catalog| catalog.compare_trees(&self.0);
+        let mut page = trees.catalog.run_page_job(is_later_page, compare).await?;
         let omitted = OmittedHeads::split_comparison(&mut page);
         Ok((page, omitted))
     }
@@ -60,6 +66,20 @@ impl Request for FindSharedNumber {
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let find = move |catalog: &Catalog| catalog.find_shared_number(&self.0, self.1);
         trees.catalog.run_job(false, find).await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ListIrregularFiles(pub String, pub ChangeNumber, pub PathSet);
+
+impl Request for ListIrregularFiles {
+    type Handler = Trees;
+    type Reply = Option<Vec<IrregularFile>>;
+
+    async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
+        let Self(depot, number, paths) = self;
+        let list = move |catalog: &Catalog| catalog.list_irregular_files(&depot, number, &paths);
+        trees.catalog.run_job(false, list).await
     }
 }
 

@@ -52,8 +52,8 @@ struct HeadFields {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TreePageHeader {
     pub next_cursor: Option<String>,
-    /// In the first of several pages of a tree: a slightly lower number whose pages other clients
-    /// request too. The rest of the tree is cheaper as those pages and the difference from them.
+    /// In place of the files of a large tree: a slightly lower number, whose pages other clients request
+    /// too. The tree is those pages and the difference from them. A request with `from` never gets it.
     pub shared_number: Option<ChangeNumber>,
 }
 

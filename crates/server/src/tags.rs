@@ -2,6 +2,7 @@
 //! content is a manifest: a change number and the files that differ from the tree at that number.
 
 mod expansion;
+mod large_trees;
 mod manifest;
 mod outcomes;
 mod owner;
@@ -9,6 +10,7 @@ mod verification;
 mod visibility;
 
 pub use expansion::ConflictPolicy;
+pub use large_trees::LineReference;
 pub use manifest::{BaseTree, Manifest, ManifestLine, ManifestWriter, TagHasher, read_lines_from};
 pub use outcomes::OutcomeRecord;
 pub use owner::{StoredTag, TagAttributes, TagName, find_first_root};

@@ -503,6 +503,26 @@ impl World {
         Ok(checkout)
     }
 
+    /// Like `list_files` for one depot, in the way of the client library: a numbered tree, and the feed
+    /// of the files that differ from it.
+    pub async fn list_files_from_tree(&self, machine: &Machine, prefix: &str) -> Result<Checkout> {
+        let prefix = PathPrefix::parse(prefix)?;
+        let request = async |node: Arc<Node>| node.find_feed_start(&prefix).await;
+        let start = machine.send_request(("feed start", 0), request).await;
+        check_error(&start, &[]);
+        let ((change, cursor), mut files) = (start?, BTreeMap::<_, Vec<_>>::new());
+        for (text, ids) in self.read_tree(machine, &prefix, change.number).await? {
+            let path = FilePath::parse(&text)?;
+            for id in ids {
+                let request = async |node: Arc<Node>| node.get_version(&path, id).await;
+                let version = machine.send_request(("version", 0), request).await?;
+                files.entry(text.clone()).or_default().push(version);
+            }
+        }
+        count_event("listings read from trees");
+        self.follow_feed(machine, Checkout { prefix, files, feed_cursor: Some(cursor) }).await
+    }
+
     /// Brings `checkout` up to date through the change feed, if it has one.
     pub async fn follow_feed(&self, machine: &Machine, mut checkout: Checkout) -> Result<Checkout> {
         let (moment, limit) = (self.history.lock().get_moment(), draw_item(&[1, 1, 2, 7]));

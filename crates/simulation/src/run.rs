@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_cluster::Settings;
 use deltastore_model::SiteState;
 use parking_lot::Mutex;
 use tokio::task::{JoinSet, LocalSet};
@@ -37,10 +38,20 @@ pub fn run_scenario(
     node_counts: &[usize],
     scenario: impl AsyncFnOnce(Arc<World>),
 ) -> Report {
+    run_configured(seed, node_counts, |_| {}, scenario)
+}
+
+fn run_configured(
+    seed: u64,
+    node_counts: &[usize],
+    configure: impl FnOnce(&mut Settings),
+    scenario: impl AsyncFnOnce(Arc<World>),
+) -> Report {
     set_seed(seed);
     let simulate = async {
         verdict::start_clock();
         let world = World::new(node_counts, draw_in(2..9));
+        world.update_settings(configure);
         let supervise = async {
             while !verdict::has_violation() {
                 world.supervise_machines();
@@ -82,7 +93,15 @@ pub fn run_seed(seed: u64) -> Report {
     let choices: &[usize] =
         if seed < BACKLOG_FIRST_SEED { &[1, 1, 1, 2, 3, 3, 3, 4, 5] } else { &[1, 1, 1, 2, 3] };
     let node_counts: Vec<_> = (0..site_count).map(|_| draw_item(choices)).collect();
-    run_scenario(seed, &node_counts, async |world| run_random_scenario(world, seed).await)
+    // No simulated change has as many entries as the default needs.
+    let configure = |settings: &mut Settings| {
+        if seed % 2 == 1 {
+            settings.staged_entry_count_min = 2;
+        }
+    };
+    run_configured(seed, &node_counts, configure, async |world| {
+        run_random_scenario(world, seed).await
+    })
 }
 
 async fn run_random_scenario(world: Arc<World>, seed: u64) {

@@ -19,6 +19,7 @@ mod merges;
 mod numbering_order;
 mod numbers;
 mod pending_releases;
+mod preparation;
 mod record;
 mod recovery;
 mod restamps;
@@ -53,6 +54,7 @@ pub use locks::{LockCheck, LockQuery};
 pub use merges::{MergeQuery, NumberedMerge};
 pub use numbering_order::{Dependency, NumberingPlan, NumberingQuery};
 use pending_releases::ReleaseIndex;
+pub use preparation::PreparedChange;
 use record::Payload;
 use restamps::RecentRestamps;
 use tables::{StoredVersion, Tables};
@@ -235,6 +237,15 @@ impl Catalog {
     /// Stores a change if all its parents are stored, or lowers the stamp of a stored one. The
     /// change is visible at once and as a whole, and durable after `sync`.
     pub fn apply_change(&self, record: &ChangeRecord) -> Result<Applied> {
+        self.apply_prepared_change(record, None)
+    }
+
+    /// Like `apply_change`, and blocks other writes for less time with the result of `prepare_change`.
+    pub fn apply_prepared_change(
+        &self,
+        record: &ChangeRecord,
+        prepared: Option<PreparedChange>,
+    ) -> Result<Applied> {
         let (id, entries, stamp) =
             (record.change.get_id(), record.change.get_entries(), &record.stamp);
         if stamp.time_us == u64::MAX {
@@ -242,9 +253,17 @@ impl Catalog {
                 "the stamp of change={id} has time_us=u64::MAX"
             )));
         }
-        let _session = self.enter_session()?;
-        let (mut writer, log) = (self.lock_writer(), &self.tables.log);
-        match writer.plan_change(id, entries)? {
+        let (session, tables) = (self.enter_session()?, &self.tables);
+        let (mut writer, log) = (self.lock_writer(), &tables.log);
+        let check_plan = |prepared: PreparedChange| {
+            let position = LogPosition { sequence: tables.index.get_log_end(), ..*session };
+            prepared.into_plan(tables, &record.change, position)
+        };
+        let planned = match prepared.map(check_plan).transpose()?.flatten() {
+            Some(plan) => Planned::New(plan),
+            None => tables.plan_change(id, entries)?,
+        };
+        match planned {
             Planned::MissingParents(parents) => Ok(Applied::MissingParents(parents)),
             Planned::Stored(change) if change.stamp <= *stamp => Ok(Applied::Stored(change.stamp)),
             Planned::Stored(change) => {

@@ -192,6 +192,11 @@ impl Index {
 
     /// Applies the effect of the log up to `log_end`. Calls must be in log order.
     pub fn write(&self, batch: IndexBatch, log_end: u64) {
+        self.write_locked(batch, log_end, || ())
+    }
+
+    /// Like `write`. Returns the guard of `lock`, which it calls just before the batch becomes visible.
+    pub fn write_locked<G>(&self, batch: IndexBatch, log_end: u64, lock: impl FnOnce() -> G) -> G {
         let is_inline = batch.0.len() <= INLINE_OPERATION_COUNT_MAX;
         let insert_slots = |memtable: &mut Memtable| {
             for slot in batch.0 {
@@ -199,18 +204,21 @@ impl Index {
                 memtable.insert(slot, is_hashed);
             }
         };
-        let mut state;
+        let (guard, mut state);
         if is_inline {
+            guard = lock();
             state = self.state.write();
             insert_slots(&mut state.memtable);
         } else {
             let mut memtable = Memtable::default();
             insert_slots(&mut memtable);
+            guard = lock();
             state = self.state.write();
             state.displaced_bytes = state.get_unfrozen_bytes();
             state.replace_memtable(memtable, None);
         }
         state.log_end = state.log_end.max(log_end);
+        guard
     }
 
     pub fn is_memtable_full(&self) -> bool {

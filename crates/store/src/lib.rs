@@ -18,7 +18,7 @@ pub use catalog::trees::*;
 pub use catalog::{
     Applied, AppliedEntry, BranchPlan, BranchPosition, Catalog, CatalogOptions, ChangeKey,
     ContentReference, Dependency, FeedOffset, ListQuery, LockCheck, LockQuery, LogPosition,
-    MergeQuery, NumberedMerge, NumberingPlan, NumberingQuery, Summary,
+    MergeQuery, NumberedMerge, NumberingPlan, NumberingQuery, PreparedChange, Summary,
 };
 pub use content::{
     Announcement, CheckedBase, Confirmation, ContentInfo, ContentInput, ContentOptions,

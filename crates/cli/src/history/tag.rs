@@ -47,8 +47,11 @@ fn write_tag(text: &mut String, tag: &TagSummary) {
         }
     };
     let tree = if tag.is_partial { tree + " (partial: only some directories)" } else { tree };
-    let (files, time) =
-        (format_count(tag.entry_count as usize, "file"), tag.time.strftime(TIME_FORMAT));
+    let files = match tag.entry_count {
+        0 => "the files".into(),
+        count => format_count(count as usize, "file"),
+    };
+    let time = tag.time.strftime(TIME_FORMAT);
     write_line(
         text,
         &format!("{name}  {files} under {prefix}{tree}  {time}  {author} at {site}  {message}"),

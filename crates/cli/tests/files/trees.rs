@@ -75,8 +75,7 @@ impl Depot {
         self.save_files(BTreeMap::from_iter((0..6).map(draw_file))).await
     }
 
-    async fn create_reader(&self, rights: &[&str]) -> Client {
-        let read = rights.iter().map(|right| format!("{PREFIX}{right}")).collect();
+    async fn create_reader(&self, read: Vec<String>) -> Client {
         let grant = Grant { user: "reader".into(), read, ..Grant::default() };
         let reply = self.client.call_json(Method::POST, "/v1/tokens", Some(&grant)).await;
         let TokenReply { token, .. } = reply.unwrap();
@@ -200,7 +199,8 @@ async fn numbers_tags_and_heads_agree_with_the_catalog_in_every_form_and_for_eve
     let partial_request = TagRequest { number: Some(11), includes, ..Default::default() };
     create_tag(client, "game/partial", partial_request, &other_files).await;
 
-    for client in [client, &depot.create_reader(&["a/b", "a/1", "c/", "0"]).await] {
+    let rights = ["a/b", "a/1", "c/", "0"].map(|right| format!("{PREFIX}{right}"));
+    for client in [client, &depot.create_reader(rights.into()).await] {
         let mut trees = Vec::new();
         for selector in &selectors {
             trees.push(check_tree(client, selector).await);
@@ -262,4 +262,108 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
     depot.cluster.kill_node("a2");
     assert!(read_tree(client, &first.0).await == files);
     check_tree(client, &TreeSelector::Heads).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tag_of_a_large_tree_is_checked_and_compared_like_a_small_one() {
+    let mut depot = Depot::start().await;
+    let names = (0..4200).map(|index| format!("bulk/{index}")).chain(["x".into(), "y/1".into()]);
+    let clean_number = depot.save_files(names.map(|name| (name, [false; 2]))).await;
+    let collision_number = depot.save_files([("y".into(), [false; 2])]).await;
+    depot.save_files([("x".into(), [true, false])]).await;
+    let conflict_number = depot.save_files([("x".into(), [false, true])]).await;
+    let create_tag = async |name: &str, number, removed: &[&str], takes_newest| {
+        let removed = removed.iter().map(|name| format!("{PREFIX}{name}")).collect();
+        let (prefix, number) = (PREFIX.into(), Some(number));
+        let request = TagRequest { prefix, number, removed, takes_newest, ..Default::default() };
+        depot.client.put_tag(name, &request).await.map_err(|error| error.to_string())
+    };
+    let list_other_names = async |name| {
+        let entries = depot.client.get_tag(name).await.unwrap().entries;
+        let names = entries.iter().map(|entry| &entry.path.as_str()[PREFIX.len()..]);
+        Vec::from_iter(names.filter(|name| !name.starts_with("bulk/"))).join(" ")
+    };
+
+    let clean = create_tag("game/clean", clean_number, &[], false).await.unwrap();
+    assert_eq!((clean.entry_count, list_other_names("game/clean").await), (0, "x y/1".into()));
+    let refusal = create_tag("game/t", collision_number, &[], false).await.unwrap_err();
+    assert!(refusal.contains("/y\" is both a file and a directory"), "{refusal}");
+    let refusal = create_tag("game/t", conflict_number, &["y"], false).await.unwrap_err();
+    assert!(refusal.contains("/x\" has unmerged heads"), "{refusal}");
+    for (name, removed, takes_newest, expected) in [
+        ("game/newest", &[][..], true, "x y/1"),
+        ("game/without-files", &["x", "y"], false, "y/1"),
+        ("game/without-directory", &["x", "y/1"], false, "y"),
+    ] {
+        create_tag(name, conflict_number, removed, takes_newest).await.unwrap();
+        assert_eq!(list_other_names(name).await, expected, "{name}");
+    }
+
+    // The same versions may be named by another number.
+    assert_eq!(create_tag("game/clean", clean_number, &[], false).await.unwrap(), clean);
+    assert_eq!(create_tag("game/clean", collision_number, &["y"], false).await.unwrap(), clean);
+    let refusal = create_tag("game/clean", conflict_number, &[], true).await.unwrap_err();
+    assert!(refusal.contains("already names other versions"), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn difference_of_related_branches_equals_that_of_their_whole_trees() {
+    let (mut depot, random) = (Depot::start().await, &mut StdRng::seed_from_u64(3));
+    let run = |depot: &Depot, arguments: &[&str]| {
+        run_command(depot.cluster.create_command("a"), arguments, 0).stdout
+    };
+    depot
+        .save_files(["kept", "edited", "deleted"].map(|name| (format!("a/{name}"), [false; 2])))
+        .await;
+    for (index, (source, destination)) in
+        [("main", "one"), ("one", "two"), ("main", "three")].into_iter().enumerate()
+    {
+        let [source, destination] = [source, destination].map(|name| format!("game/{name}"));
+        run(&depot, &["branch", "create", &source, &destination]);
+        std::fs::write(depot.cluster.get_directory().join("input"), &destination).unwrap();
+        let path = FilePath::parse(&format!("{destination}/a/edited")).unwrap();
+        let parent = depot.client.get_only_head(&path).await.unwrap().id.to_string();
+        run(&depot, &["put", "input", path.as_str(), "--parent", &parent]);
+        run(&depot, &["put", "input", &format!("{destination}/b/new{index}")]);
+        depot.save_files([(format!("a/{index}"), [false; 2])]).await;
+    }
+    depot.save_files([("a/deleted".into(), [true, false])]).await;
+    depot.save_random_change(random).await;
+    let arguments = ["diff", "--prefix", "game/three", "--to-prefix", "game/two"];
+    let expected = [
+        "deleted   game/three/a/0",
+        "deleted   game/three/a/1",
+        "modified  game/two/a/edited",
+        "added     game/two/b/new0",
+        "added     game/two/b/new1",
+        "deleted   game/three/b/new2",
+    ];
+    assert_eq!(run(&depot, &arguments), expected.join("\n"));
+
+    // This token cannot read the changes of the common source.
+    let reader = depot.create_reader(["game/two/", "game/three/"].map(String::from).into()).await;
+    for (client, names) in
+        [(&depot.client, &["main", "one", "two", "three"][..]), (&reader, &["two", "three"])]
+    {
+        let mut trees = Vec::new();
+        for (name, suffix) in names.iter().flat_map(|name| [(name, ""), (name, "a/")]) {
+            for selector in [TreeSelector::Heads, TreeSelector::Number(8)] {
+                trees.push(
+                    client.open_tree(&format!("game/{name}/{suffix}"), &selector).await.unwrap(),
+                );
+            }
+        }
+        for (from, to) in trees.iter().flat_map(|from| trees.iter().map(move |to| (from, to))) {
+            let list_ids = async |from: &Tree| {
+                let files = client.compare_directories(from, to).await.unwrap().into_iter();
+                let get_live_ids = |heads: Vec<Version>| {
+                    Vec::from_iter(heads.iter().filter(|head| !head.deleted).map(|head| head.id))
+                };
+                Vec::from_iter(files.map(|file| [file.from, file.to].map(get_live_ids)))
+            };
+            // A partial tree is compared whole.
+            let expected = list_ids(&Tree { is_partial: true, ..from.clone() }).await;
+            assert_eq!(list_ids(from).await, expected, "from={from:?} to={to:?}");
+        }
+    }
 }

@@ -72,6 +72,7 @@ impl CatalogReader {
     pub(super) async fn read_at_positions<T: Send + 'static>(
         self: &Arc<Self>,
         positions: Vec<LogPosition>,
+        is_later_page: bool,
         read: impl FnOnce(&Catalog) -> std::result::Result<T, deltastore_store::StoreError>
         + Send
         + 'static,
@@ -83,7 +84,7 @@ impl CatalogReader {
         {
             return Err(Failure::Restarted);
         }
-        let result = self.catalog.run_job(false, read).await?;
+        let result = self.catalog.run_page_job(is_later_page, read).await?;
         self.replica.check_start(start_id)?;
         Ok(result)
     }

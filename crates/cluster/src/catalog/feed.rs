@@ -50,7 +50,7 @@ impl Request for ListChanges {
             let omitted = OmittedHeads::split_files(&mut files);
             Ok((files, omitted, next))
         };
-        reader.read_at_positions(vec![after, as_of], read).await
+        reader.read_at_positions(vec![after, as_of], false, read).await
     }
 }
 

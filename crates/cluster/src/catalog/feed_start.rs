@@ -25,7 +25,7 @@ impl Request for FindFeedStart {
     async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { depot, number_max, position } = self;
         let find = move |catalog: &Catalog| catalog.find_feed_start(&depot, number_max);
-        reader.read_at_positions(vec![position], find).await
+        reader.read_at_positions(vec![position], false, find).await
     }
 }
 

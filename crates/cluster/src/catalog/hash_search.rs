@@ -66,7 +66,7 @@ impl Request for SearchHashes {
                 Ok((versions, next))
             };
             let mut found;
-            (found, start_sequence) = reader.read_at_positions(vec![end], scan).await?;
+            (found, start_sequence) = reader.read_at_positions(vec![end], false, scan).await?;
             found.retain(|Version { entry: Entry { path, .. }, .. }| {
                 path.get_system_name().is_none()
                     && partitions.contains(&view.layout.get_partition(path.get_depot()))

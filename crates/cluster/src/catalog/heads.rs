@@ -80,7 +80,7 @@ impl Request for GetLog {
         let limit = limit.clamp(1, LOG_PAGE_COUNT_MAX);
         let read =
             move |catalog: &Catalog| catalog.get_log(&path, position.sequence, offset, limit);
-        reader.read_at_positions(vec![position], read).await
+        reader.read_at_positions(vec![position], false, read).await
     }
 }
 

@@ -46,7 +46,12 @@ impl Request for ListFiles {
     type Handler = CatalogReader;
     type Reply = Files;
 
+    fn is_bulk(&self) -> bool {
+        self.query.after.is_some()
+    }
+
     async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<Files> {
+        let is_later_page = self.is_bulk();
         let Self { mut query, positions } = self;
         let limit = query.limit.clamp(1, PAGE_ENTRY_COUNT_MAX);
         query.limit = limit + 1;
@@ -61,7 +66,7 @@ impl Request for ListFiles {
             let omitted = OmittedHeads::split_files(&mut files);
             Ok(Files { files, omitted, has_more, skipped_end })
         };
-        reader.read_at_positions(checked_positions, read).await
+        reader.read_at_positions(checked_positions, is_later_page, read).await
     }
 }
 

@@ -58,7 +58,7 @@ impl Request for ExportLog {
             entries.retain(|entry| entry.previous.length < head.length);
             Ok(LogExport { entries, head, unnumbered_ids, history_id, ..LogExport::default() })
         };
-        let export = reader.read_at_positions(vec![position], read).await?;
+        let export = reader.read_at_positions(vec![position], false, read).await?;
         if export.unnumbered_ids.len() >= UNNUMBERED_COUNT_MAX {
             let message = format!(
                 "partition={partition} has over {UNNUMBERED_COUNT_MAX} changes without a number; \

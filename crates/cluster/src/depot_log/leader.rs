@@ -13,7 +13,7 @@ use deltastore_model::{
     ChangeId, ClosedTimes, LockRequestId, LogHead, LogOperation, NumberQuery, Partition,
 };
 use deltastore_runtime::progress::{ProgressRelay, report_progress};
-use deltastore_store::{Catalog, Dependency, NumberingQuery, StoreError};
+use deltastore_store::{Catalog, Dependency, NumberingPlan, NumberingQuery, StoreError};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{mpsc, oneshot};
@@ -35,6 +35,8 @@ const ENTRY_OPERATION_COUNT_MAX: usize = 256;
 /// A candidate that takes longer to learn the chosen log leaves the lead to the next one.
 const LEARN_TIMEOUT: Duration = Duration::from_secs(1);
 const LEARN_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Planning the number of a large change takes longer than this. Lock requests then go ahead of it.
+const PLAN_TIMEOUT: Duration = Duration::from_millis(20);
 const SEARCH_LENGTH_MAX: usize = 65_536;
 const SEARCH_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A change whose time is further ahead of the cluster's than this has a wrong time.
@@ -224,6 +226,9 @@ struct Leader {
     rounds: FuturesUnordered<BoxFuture<'static, Outcome<LogHead>>>,
     /// At most one call of `search_dependencies`.
     searches: FuturesUnordered<BoxFuture<'static, Vec<Dependency>>>,
+    /// At most one plan that has exceeded `PLAN_TIMEOUT`. No number is proposed until it is used.
+    slow_plans: FuturesUnordered<BoxFuture<'static, Outcome<NumberingPlan>>>,
+    finished_plan: Option<NumberingPlan>,
 }
 
 impl Leader {
@@ -243,6 +248,8 @@ impl Leader {
             absent_dependencies: BTreeSet::new(),
             rounds: FuturesUnordered::new(),
             searches: FuturesUnordered::new(),
+            slow_plans: FuturesUnordered::new(),
+            finished_plan: None,
         };
         // This decides or replaces the entries that earlier leaders left on any voter.
         leader.start_round(ClosedTimes::default(), Vec::new());
@@ -254,6 +261,9 @@ impl Leader {
                 Some(dependencies) = leader.searches.next() => {
                     leader.absent_dependencies.extend(dependencies);
                     leader.is_numbering_due = true;
+                }
+                Some(plan) = leader.slow_plans.next() => {
+                    (leader.finished_plan, leader.is_numbering_due) = (Some(plan?), true);
                 }
                 _ = queue.recv_many(&mut messages, usize::MAX) => {
                     messages.drain(..).for_each(|message| leader.receive_message(message));
@@ -351,21 +361,34 @@ impl Leader {
         Ok(new_operations)
     }
 
-    /// Appends entries that number the waiting changes. Returns false if the cluster's time is not
-    /// known, and so nothing was appended.
-    async fn push_numbers(&mut self) -> Outcome<bool> {
-        let LeaderContext { log, view, partition, .. } = self.context.clone();
+    /// Returns the next changes to number, or `None` if a round or a slow plan must end first.
+    async fn plan_numbers(&mut self) -> Outcome<Option<NumberingPlan>> {
+        let LeaderContext { log, partition, .. } = self.context.clone();
+        if let Some(plan) = self.finished_plan.take() {
+            // Changes may have arrived since it began.
+            return Ok(Some(NumberingPlan { has_more: true, ..plan }));
+        }
         let query = NumberingQuery {
             proposed_ids: self.suffix.list_change_ids().into_iter().collect(),
             absent_dependencies: self.absent_dependencies.clone(),
             limit: ROUND_CHANGE_COUNT_MAX,
         };
-        if query.proposed_ids.len() >= ROUND_CHANGE_COUNT_MAX {
-            return Ok(true);
+        if query.proposed_ids.len() >= ROUND_CHANGE_COUNT_MAX || !self.slow_plans.is_empty() {
+            return Ok(None);
         }
-        let closed_times = self.closed_times.clone();
-        let plan_numbers = move |catalog: &Catalog| {
-            let mut plan = catalog.plan_numbering(partition, &query)?;
+        let plan = move |catalog: &Catalog| catalog.plan_numbering(partition, &query);
+        let mut job = Box::pin(async move { log.catalog.run_job(false, plan).await });
+        let outcome = timeout(PLAN_TIMEOUT, &mut job).await;
+        outcome.inspect_err(|_| self.slow_plans.push(job)).ok().transpose()
+    }
+
+    /// Appends entries that number the waiting changes. Returns false if the cluster's time is not
+    /// known, and so nothing was appended.
+    async fn push_numbers(&mut self) -> Outcome<bool> {
+        let LeaderContext { log, view, .. } = self.context.clone();
+        let Some(mut plan) = self.plan_numbers().await? else { return Ok(true) };
+        let (closed_times, is_short) = (self.closed_times.clone(), plan.changes.is_empty());
+        let find_effects = move |catalog: &Catalog| {
             let (mut effects, mut byte_count) = (Vec::new(), 0);
             for &(id, _) in &plan.changes {
                 if byte_count >= ROUND_BYTES_MAX {
@@ -380,7 +403,7 @@ impl Leader {
             }
             Ok((effects, plan))
         };
-        let (effects, plan) = log.catalog.run_job(false, plan_numbers).await?;
+        let (effects, plan) = log.catalog.run_job(is_short, find_effects).await?;
         let Some(now_us) = log.proposer.estimate_time_us(&view) else { return Ok(false) };
         let mut operations = Vec::new();
         for (&(id, time_us), ((open_time_us, unlisting), release)) in

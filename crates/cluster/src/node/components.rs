@@ -33,7 +33,7 @@ use crate::repair::{
     MissingContents,
 };
 use crate::replica::Replica;
-use crate::replication::{LogReplicas, Replicator, VersionCache};
+use crate::replication::{LogReplicas, Replicator, StagedChanges, VersionCache};
 use crate::restore::Restorer;
 use crate::rpc::{Rpc, View};
 use crate::save::{SaveCoordinator, SaveParticipant};
@@ -114,7 +114,8 @@ define_components! {
         version_cache: VersionCache = [], settings.version_cache_bytes;
         replicator: Replicator = [executor, rpc, catalog, version_cache, replica, consensus, terms],
             settings.overlapped_change_count,
-            LogReplicas::new(rpc.get_view().layout.get_partition_count());
+            LogReplicas::new(rpc.get_view().layout.get_partition_count()),
+            StagedChanges::new(settings.staged_entry_count_min);
         catalog_reader: CatalogReader = [executor, rpc, catalog, version_cache, replica,
             replicator], blake3::derive_key("deltastore cursor 1", &options.secret);
         depot_log: DepotLog = [executor, rpc, catalog, replica, proposer, replicator,

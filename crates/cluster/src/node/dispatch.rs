@@ -32,8 +32,8 @@ use crate::repair::{
 };
 use crate::replica::GetGeneration;
 use crate::replication::{
-    CastLogVote, Commit, CompareRanges, FetchChanges, FetchLogEntries, FetchProposal, GetLogState,
-    GetRoots, LearnLog, ListLogHeads, MeasureLag, ScanContents,
+    CastLogVote, Commit, CompareRanges, FetchChanges, FetchLogEntries, FetchProposal, FetchStaged,
+    GetLogState, GetRoots, GetStamp, LearnLog, ListLogHeads, MeasureLag, ScanContents, StageChange,
 };
 use crate::restore::{RestoreContent, RunRestoreAction};
 use crate::rpc::{
@@ -45,7 +45,7 @@ use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
     CompareTrees, FindChangesById, FindSharedNumber, GetUnlistedTime, HasUnnumbered,
-    ListChangeVersions, SearchChanges, SelectNumbered,
+    ListChangeVersions, ListIrregularFiles, SearchChanges, SelectNumbered,
 };
 
 macro_rules! define_request_kinds {
@@ -158,6 +158,10 @@ define_request_kinds! {
     124 => ListFirstFiles at catalog_reader,
     130 => FindFeedStart at catalog_reader,
     131 => FindSharedNumber at trees,
+    132 => StageChange at replicator,
+    133 => FetchStaged at replicator,
+    134 => GetStamp at replicator,
+    135 => ListIrregularFiles at trees,
 }
 
 fn serve_request<R: Request>(

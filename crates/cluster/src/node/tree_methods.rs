@@ -8,8 +8,8 @@ use deltastore_model::{
     ChangeId, ChangeNumber, NumberQuery, NumberedChange, PathPrefix, PathRange, PathSet, Result,
 };
 use deltastore_store::{
-    ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery, ListQuery,
-    VersionCursor,
+    ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery, IrregularFile,
+    ListQuery, VersionCursor,
 };
 use tokio::time::Instant;
 
@@ -17,8 +17,8 @@ use super::Node;
 use crate::api::{FeedPage, ListPage, ListRequest};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 use crate::trees::{
-    CompareTrees, FindSharedNumber, GetUnlistedTime, ListChangeVersions, SearchChanges,
-    SelectNumbered,
+    CompareTrees, FindSharedNumber, GetUnlistedTime, ListChangeVersions, ListIrregularFiles,
+    SearchChanges, SelectNumbered,
 };
 
 impl Node {
@@ -67,6 +67,17 @@ impl Node {
         number: ChangeNumber,
     ) -> Result<ChangeNumber> {
         let request = FindSharedNumber(depot.into(), number);
+        self.trees.call_replica(depot, NumberQuery::Number(number), request).await
+    }
+
+    /// See `Catalog::list_irregular_files`.
+    pub async fn list_irregular_files(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+        paths: PathSet,
+    ) -> Result<Option<Vec<IrregularFile>>> {
+        let request = ListIrregularFiles(depot.into(), number, paths);
         self.trees.call_replica(depot, NumberQuery::Number(number), request).await
     }
 

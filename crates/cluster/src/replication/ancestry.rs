@@ -223,7 +223,10 @@ impl Orphans {
 impl Replicator {
     /// Applies `record` if its parents are stored, and has it numbered.
     pub(super) fn apply_change(&self, record: &ChangeRecord) -> Outcome<Applied> {
-        let applied = self.catalog.access_store(|catalog| catalog.apply_change(record))?;
+        let applied = match self.staged_changes.is_large(&record.change) {
+            true => self.apply_large_change(record)?,
+            false => self.catalog.access_store(|catalog| catalog.apply_change(record))?,
+        };
         self.logs.mark_changed(self.logs.get_partition(record.change.get_depot()));
         Ok(applied)
     }
@@ -243,7 +246,11 @@ impl Replicator {
             self.terms.check_remote_receipts(view, remote_receipts).await?;
             let shared = record.clone();
             let apply = move |replicator: &Replicator| replicator.apply_change(&shared);
-            match self.executor.run_job(self, is_short, apply).await? {
+            match self
+                .executor
+                .run_job(self, is_short && self.catalog.accepts_short_job(), apply)
+                .await?
+            {
                 Applied::Stored(stamp) => return Ok(stamp),
                 Applied::MissingParents(ids) => {
                     let keys = list_parent_keys(record, ids);

@@ -10,6 +10,7 @@ use deltastore_store::Catalog;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::staging::RecordReference;
 use super::state::{Replicator, SHORT_ENTRY_COUNT};
 use super::version_cache::CACHED_ENTRY_COUNT_MAX;
 use crate::replica::GetGeneration;
@@ -29,7 +30,7 @@ pub(crate) struct Generations(Vec<(Name, u64)>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Commit {
-    record: ChangeRecord,
+    record: RecordReference,
     /// The receipts of the copies of its contents at one other site.
     remote_receipts: Vec<Receipt>,
     /// Whether the reply lists other heads and the number, which only the origin reports.
@@ -54,11 +55,12 @@ impl Request for Commit {
     const IS_EPOCH_BOUND: bool = true;
 
     fn get_work_bytes(&self) -> u64 {
-        self.record.change.get_entries().len() as u64 * ENTRY_WORK_BYTES
+        self.record.get_work_bytes()
     }
 
     async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<Vote> {
         let Self { record, remote_receipts, lists_other_heads } = self;
+        let record = replicator.resolve_record(view, record).await?;
         let partition = view.layout.get_partition(record.change.get_depot());
         let start_id = replicator.replica.check_ready(view, partition)?;
 
@@ -166,11 +168,12 @@ impl Replicator {
         lists_other_heads: bool,
     ) -> Outcome<Vec<Vote>> {
         let partition = view.layout.get_partition(record.change.get_depot());
+        let _staged = self.staged_changes.hold_change(&record.change);
         let request_vote = |peer: Arc<Peer>| {
             let expected = generations.0.iter().find(|(name, _)| *name == peer.name);
             let expected_generation = expected.map(|(_, generation)| *generation);
             let request = Commit {
-                record: record.clone(),
+                record: self.refer_to_record(view, record),
                 remote_receipts: remote_receipts.to_vec(),
                 lists_other_heads,
             };

@@ -109,13 +109,22 @@ impl Replicator {
         ids: Vec<ChangeId>,
         source: Option<&Arc<Peer>>,
     ) -> Outcome<()> {
-        let keys = self.list_missing_keys(ids).await?;
+        let keys = self.list_missing_keys(view, ids, source).await?;
         self.ensure_versions(view, partition, keys, source).await
     }
 
-    /// Returns the first version of each of the changes `ids` that this replica lacks.
-    async fn list_missing_keys(&self, ids: Vec<ChangeId>) -> Outcome<Vec<VersionKey>> {
-        let ids = self.list_missing_changes(ids).await?;
+    /// Returns the first version of each of the changes `ids` that this replica lacks, after applying
+    /// those that are staged.
+    async fn list_missing_keys(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        ids: Vec<ChangeId>,
+        source: Option<&Arc<Peer>>,
+    ) -> Outcome<Vec<VersionKey>> {
+        let mut ids = self.list_missing_changes(ids).await?;
+        if let Some(source) = source.filter(|_| !ids.is_empty()) {
+            ids = Box::pin(self.apply_staged_changes(view, ids, source)).await?;
+        }
         Ok(ids.iter().map(|id| id.get_version_id(0).into()).collect())
     }
 
@@ -240,7 +249,7 @@ impl Replicator {
         let branch_index = entries.iter().position(|entry| entry.get_branch().is_some());
         entries.truncate(branch_index.map_or(usize::MAX, |index| index + 1));
         let suffix = LogSuffix { base, entries: entries.into_iter().map(Arc::new).collect() };
-        let keys = self.list_missing_keys(suffix.list_change_ids()).await?;
+        let keys = self.list_missing_keys(view, suffix.list_change_ids(), Some(&peer)).await?;
         self.pull_versions(view, (partition, false), &keys, Some(&peer)).await?;
         Ok(suffix)
     }

@@ -140,6 +140,7 @@ impl Request for CastLogVote {
             replicator.ensure_suffix(view, partition, suffix, &leader).await?;
         }
         replicator.merge_closed_times(partition, closed_times).await?;
+        replicator.catalog.wait_for_long_writes().await;
         let objection = replicator.update_acceptor(partition, start_id, |acceptor| {
             (!acceptor.apply_motion(motion)).then_some(acceptor.promised)
         })?;

@@ -12,6 +12,7 @@ mod log_transfer;
 mod log_votes;
 mod reconcile;
 mod scan;
+mod staging;
 mod state;
 mod version_cache;
 
@@ -26,5 +27,6 @@ pub(crate) use log_transfer::{FetchLogEntries, LearnLog};
 pub(crate) use log_votes::{CastLogVote, GetLogState, LogState};
 pub(crate) use reconcile::{ALL_TIMES_US, CompareRanges, GetRoots};
 pub(crate) use scan::{ScanContents, ScannedContents};
+pub(crate) use staging::{FetchStaged, GetStamp, RecordReference, StageChange, StagedChanges};
 pub(crate) use state::{Replicator, SHORT_ENTRY_COUNT};
 pub(crate) use version_cache::VersionCache;

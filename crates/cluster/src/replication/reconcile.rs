@@ -411,7 +411,7 @@ impl Replicator {
         self: &Arc<Self>,
         view: &Arc<View>,
         (peer, roots): (&Arc<Peer>, &Roots),
-        keys: Vec<ChangeKey>,
+        mut keys: Vec<ChangeKey>,
         mut window: usize,
         orphans: &mut Orphans,
     ) -> Outcome<usize> {
@@ -421,6 +421,7 @@ impl Replicator {
         if !keys.is_empty() {
             self.catalog.access_store(|catalog| catalog.check_reserve())?;
         }
+        self.apply_or_defer_changes(orphans, self.take_staged_records(&mut keys).await).await?;
         let start_request = |keys: Vec<ChangeKey>| {
             let version_ids = keys.iter().map(|key| key.id.get_version_id(0)).collect();
             let request = FetchChanges::new(version_ids);

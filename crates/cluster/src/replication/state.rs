@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::log_replicas::LogReplicas;
+use super::staging::StagedChanges;
 use super::version_cache::VersionCache;
 use crate::consensus::Consensus;
 use crate::executor::{Executor, Gauge};
@@ -41,6 +42,7 @@ pub(crate) struct Replicator {
     /// See `Settings`.
     pub(super) overlapped_change_count: u64,
     pub logs: LogReplicas,
+    pub(super) staged_changes: StagedChanges,
     /// Each peer's generation, and when it was last reported.
     #[new(default)]
     pub(super) generations: PeerMap<Option<(u64, Instant)>>,

@@ -170,7 +170,7 @@ impl SaveCoordinator {
             indexes.retain(|&index| !receipts.contains_key(&contents[index].name.get_id()));
         }
         let mut commit = CommitAtSite {
-            record: record.clone(),
+            record: self.replicator.refer_to_record(view, record),
             stages: Vec::new(),
             receipts: receipts.into_iter().map(|(id, receipt)| (receipt, id)).collect(),
             origin_receipts: collect_distinct(origin_receipts.into_iter()),

@@ -19,7 +19,7 @@ use crate::content::{
 };
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge, SaveStep};
-use crate::replication::{ENTRY_WORK_BYTES, GENERATION_AGE_MAX, Replicator};
+use crate::replication::{ENTRY_WORK_BYTES, GENERATION_AGE_MAX, RecordReference, Replicator};
 use crate::rpc::{
     Failure, Health, Outcome, Request, Rpc, View, compute_transfer_timeout, retry_until,
 };
@@ -285,7 +285,7 @@ impl Request for Replicate {
 /// confirms the receipts of all its contents, which it returns.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CommitAtSite {
-    pub(super) record: ChangeRecord,
+    pub(super) record: RecordReference,
     /// In groups, of which each has the bases of later ones.
     pub(super) stages: Vec<Vec<Replicate>>,
     /// Those of the contents that were delivered earlier.
@@ -308,13 +308,12 @@ impl Request for CommitAtSite {
 
     fn is_bulk(&self) -> bool {
         let inline_bytes: u64 = self.stages.iter().flatten().map(Replicate::get_inline_bytes).sum();
-        compute_record_bytes(&self.record) >= BULK_BYTES_MIN
-            || inline_bytes > INTERACTIVE_SAVE_BYTES_MAX
+        self.record.get_work_bytes() >= BULK_BYTES_MIN || inline_bytes > INTERACTIVE_SAVE_BYTES_MAX
     }
 
     fn get_work_bytes(&self) -> u64 {
         let sizes = self.stages.iter().flatten().map(|request| request.name.content.size);
-        sizes.fold(compute_record_bytes(&self.record), u64::saturating_add)
+        sizes.fold(self.record.get_work_bytes(), u64::saturating_add)
     }
 
     async fn serve(
@@ -342,6 +341,7 @@ impl Request for CommitAtSite {
             }
         }
         let distinct_receipts = collect_distinct(receipts.iter().map(|(receipt, _)| receipt));
+        let record = participant.replicator.resolve_record(view, record).await?;
         participant.commit_at_site(view, &record, receipts, &origin_receipts).await?;
         Ok(distinct_receipts)
     }

@@ -110,6 +110,7 @@ impl SaveCoordinator {
             *contents.lock() = held.clone();
         }
         let required_sites = required_sites.unwrap_or_default();
+        let _staged = self.replicator.stage_change(&view, &record.change).await;
         let age_max = if is_repeated { Duration::ZERO } else { GENERATION_AGE_MAX };
         let generations = self.replicator.read_generations(&view, partition, age_max).await?;
         let reachable_sites =

@@ -3,18 +3,22 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use deltastore_cluster::{EntryRequest, EntrySource, Upload};
+use deltastore_cluster::{EntryRequest, EntrySource, Settings, Upload};
 use deltastore_model::{CopySource, FilePath, Name, Version};
 use deltastore_store::ContentInput;
 use tokio::time::sleep;
 
 use crate::fixture::{
     Fixture, RequestFault, create_header, save_content, save_source, start_cluster,
+    start_configured_cluster,
 };
 
 const GET_SNAPSHOT: u8 = 15;
 const EXPORT_CONTENTS: u8 = 33;
+const FETCH_CHANGES: u8 = 21;
 const REPLICATE: u8 = 40;
+const COMMIT_AT_SITE: u8 = 41;
+const FETCH_STAGED: u8 = 133;
 /// More than fit into the message of a commit.
 const FILE_COUNT: usize = 2100;
 
@@ -119,4 +123,26 @@ async fn check_first_edit_of_a_copy(site_names: &[&str]) {
 async fn first_edit_of_a_copy_needs_no_local_quorum_of_the_system_depot() {
     check_first_edit_of_a_copy(&["a", "b", "c"]).await;
     check_first_edit_of_a_copy(&["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_of_a_large_change_reach_each_site_once_although_one_commits_late() {
+    let mut wan_bytes = Vec::new();
+    for site_names in [&["a", "b"][..], &["a", "b", "c"]] {
+        let settings = Settings { staged_entry_count_min: FILE_COUNT, ..Settings::default() };
+        let fixture = start_configured_cluster(site_names, settings).await;
+        let sources = save_sources(&fixture).await;
+        // Numbering and anti-entropy make site c store the change before its commit arrives.
+        *fixture.delayed_prefix.lock() = "c".into();
+        fixture.wan_delays.lock().insert(COMMIT_AT_SITE, Duration::from_secs(60));
+        fixture.wan_bytes.lock().clear();
+        let copy = save_files(&fixture, "copy", sources).await.remove(0);
+        sleep(Duration::from_secs(3)).await;
+        let bytes_by_kind = fixture.wan_bytes.lock().clone();
+        assert!(!bytes_by_kind.contains_key(&FETCH_CHANGES), "{bytes_by_kind:?}");
+        wan_bytes.push(bytes_by_kind[&FETCH_STAGED] as f64);
+        let last_node = fixture.get_node(&format!("{}1", site_names[site_names.len() - 1]));
+        assert_eq!(last_node.get_heads(&copy.entry.path).await.unwrap(), [copy]);
+    }
+    assert!((1.9..2.1).contains(&(wan_bytes[1] / wan_bytes[0])), "{wan_bytes:?}");
 }

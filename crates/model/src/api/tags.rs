@@ -40,8 +40,9 @@ pub struct TagRequest {
 pub struct TagDocument {
     pub name: String,
     pub prefix: String,
-    /// The same for all tags with the same prefix and versions.
+    /// The same for all tags with the same prefix and versions, except those with no `entry_count`.
     pub manifest: ContentHash,
+    /// 0 if the tag starts from a numbered tree of over 4,096 files, which is not read.
     pub entry_count: u64,
     /// The change number of the tree that the tag starts from.
     pub number: Option<u64>,

@@ -7,8 +7,8 @@ use deltastore_cluster::{EntryRequest, EntrySource, ListRequest, Node, Upload};
 use deltastore_model::api::*;
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{
-    ChangeHeader, ContentHash, ErrorCode, FilePath, IdempotencyKey, PathPrefix, Result, Version,
-    VersionId,
+    ChangeHeader, ContentHash, ErrorCode, FilePath, IdempotencyKey, NumberQuery, PathPrefix,
+    Result, Version,
 };
 use deltastore_store::{ContentInput, TreeHead};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -58,9 +58,6 @@ async fn find_base(node: &Arc<Node>, prefix: PathPrefix, request: &TagRequest) -
     };
     Ok(BaseTree { prefix, number, includes })
 }
-
-/// A path of a manifest, and its version unless the tag omits the file.
-type LineReference = (FilePath, Option<VersionId>);
 
 /// Returns `request.entries`, `request.removed` and `omitted_paths`, in order of their folded paths.
 fn parse_references(
@@ -185,8 +182,15 @@ async fn check_listed_depots(
 /// A tag that is ready to be saved.
 struct PreparedTag {
     manifest_hash: ContentHash,
+    /// See `StoredTag`.
+    has_hash_of_files: bool,
+    base: BaseTree,
     header: ChangeHeader,
     entry: EntryRequest,
+}
+
+fn get_policy(request: &TagRequest) -> ConflictPolicy {
+    if request.takes_newest { ConflictPolicy::TakeNewest } else { ConflictPolicy::Refuse }
 }
 
 /// Leaves out `omitted_paths` like `request.removed`.
@@ -197,8 +201,7 @@ async fn write_manifest(
     omitted_paths: &[FilePath],
 ) -> Result<(ManifestWriter, TagHasher)> {
     let node = &call.service.node;
-    let policy =
-        if request.takes_newest { ConflictPolicy::TakeNewest } else { ConflictPolicy::Refuse };
+    let policy = get_policy(request);
     let mut writer = ManifestWriter::new(node.create_blob_writer(None), base.clone());
     let hasher = if base.prefix.get_depot().is_none() && request.entries.is_none() {
         let first_numbers = number_depots(node, &base.prefix).await?;
@@ -227,6 +230,51 @@ async fn write_manifest(
     Ok((writer, hasher))
 }
 
+/// Returns the manifest of `request`, and the hasher of all its files.
+async fn write_hashed_manifest(
+    call: &Call,
+    base: &BaseTree,
+    request: &TagRequest,
+) -> Result<(ManifestWriter, TagHasher)> {
+    let (writer, hasher) = write_manifest(call, base.clone(), request, &[]).await?;
+    let nested_paths = &hasher.nested_paths;
+    if request.entries.is_none() {
+        check_finished_operations(call, base).await?;
+        if !request.takes_newest {
+            nested_paths.check_collisions()?;
+        } else if !nested_paths.colliding_paths.is_empty() {
+            return write_manifest(call, base.clone(), request, &nested_paths.colliding_paths)
+                .await;
+        }
+    }
+    Ok((writer, hasher))
+}
+
+/// Returns the manifest of `request` if `base` is large, at a cost that follows its lines.
+async fn write_large_manifest(
+    call: &Call,
+    base: &BaseTree,
+    request: &TagRequest,
+) -> Result<Option<ManifestWriter>> {
+    if base.number == 0 {
+        return Ok(None);
+    }
+    let (node, is_whole_tree) = (&call.service.node, request.entries.is_none());
+    let parse =
+        |omitted| run_inline(true, || parse_references(call, &base.prefix, request, omitted));
+    let mut references = parse(&[])?;
+    let check = base.check_if_large(node, &references, get_policy(request), is_whole_tree);
+    let Some(omitted_paths) = check.await? else { return Ok(None) };
+    if is_whole_tree {
+        check_finished_operations(call, base).await?;
+        references = parse(&omitted_paths)?;
+    }
+    let writer = ManifestWriter::new(node.create_blob_writer(None), base.clone());
+    let append =
+        async |mut writer: ManifestWriter, line| writer.append_line(&line).map(|()| writer);
+    look_up_lines(node.clone(), references).try_fold(writer, append).await.map(Some)
+}
+
 impl PreparedTag {
     async fn create(
         call: &Call,
@@ -234,32 +282,36 @@ impl PreparedTag {
         request: &TagRequest,
         request_id: &str,
     ) -> Result<Self> {
-        let base =
-            find_base(&call.service.node, PathPrefix::parse(&request.prefix)?, request).await?;
-        let (mut writer, mut hasher) = write_manifest(call, base.clone(), request, &[]).await?;
-        if request.entries.is_none() {
-            check_finished_operations(call, &base).await?;
-            let nested_paths = std::mem::take(&mut hasher.nested_paths);
-            if !request.takes_newest {
-                nested_paths.check_collisions()?;
-            } else if !nested_paths.colliding_paths.is_empty() {
-                (writer, hasher) =
-                    write_manifest(call, base.clone(), request, &nested_paths.colliding_paths)
-                        .await?;
+        let node = &call.service.node;
+        let base = find_base(node, PathPrefix::parse(&request.prefix)?, request).await?;
+        let (writer, hasher) = match write_large_manifest(call, &base, request).await? {
+            Some(writer) => (writer, None),
+            None => write_hashed_manifest(call, &base, request)
+                .await
+                .map(|(writer, hasher)| (writer, Some(hasher)))?,
+        };
+        let digest = match base.prefix.get_depot().filter(|_| base.number > 0) {
+            Some(depot) => {
+                node.find_numbered_change(depot, NumberQuery::Number(base.number)).await?.digest
             }
-        }
-        let (entry_count, manifest_hash) = (hasher.entry_count, hasher.finish());
+            None => Default::default(),
+        };
+        let (line_count, (blob, content_hash)) = (writer.line_count, writer.finish()?);
+        let (entry_count, manifest_hash) = match hasher {
+            Some(hasher) => (hasher.entry_count, hasher.finish()),
+            None => (0, ContentHash::compute(&[&content_hash.0[..], &digest.0].concat())),
+        };
         let attributes = TagAttributes {
             prefix: request.prefix.clone(),
             entry_count,
             hash: manifest_hash,
             number: base.number,
-            difference_count: if base.number > 0 { writer.line_count } else { 0 },
+            digest,
+            difference_count: if base.number > 0 { line_count } else { 0 },
             is_partial: base.includes.iter().any(|included| *included != base.prefix),
             request_id: request_id.into(),
         };
-        let needs_manifest = writer.line_count > 0 || !base.includes.is_empty();
-        let (blob, content_hash) = writer.finish()?;
+        let needs_manifest = line_count > 0 || !base.includes.is_empty();
         let header = ChangeHeader {
             idempotency_key: IdempotencyKey::compute(&manifest_hash.0),
             author: call.principal.get_user().into(),
@@ -273,7 +325,26 @@ impl PreparedTag {
             if needs_manifest { EntrySource::Upload(upload) } else { EntrySource::Deletion };
         let (path, attributes) = (name.0.clone(), attributes.into());
         let entry = EntryRequest { path, parents: Vec::new(), attributes, source, origin: None };
-        Ok(Self { manifest_hash, header, entry })
+        Ok(Self { manifest_hash, has_hash_of_files: entry_count > 0, base, header, entry })
+    }
+
+    /// Returns whether this tag of `request` has the files of `owner`. It reads both trees only if they
+    /// are large, and their numbers or lines differ.
+    async fn equals_owner(
+        &self,
+        call: &Call,
+        request: &TagRequest,
+        owner: &StoredTag,
+    ) -> Result<bool> {
+        let is_equal = owner.get_manifest_hash() == self.manifest_hash;
+        if is_equal || self.has_hash_of_files && owner.has_hash_of_files() {
+            return Ok(is_equal);
+        }
+        let (owner_hash, (_, hasher)) = tokio::try_join!(
+            owner.compute_hash_of_files(&call.service.node),
+            write_hashed_manifest(call, &self.base, request)
+        )?;
+        Ok(owner_hash == hasher.finish())
     }
 
     /// Saves the tag, and returns the owner of the name, which may be a concurrent request.
@@ -335,7 +406,7 @@ async fn decide_request(
         Some(prepared) => prepared,
         None => prepare_tag().await?,
     };
-    let is_equal = owner.get_manifest_hash() == prepared.manifest_hash;
+    let is_equal = prepared.equals_owner(call, request, &owner).await?;
     if needs_record {
         record.save_outcome(node, call.principal.get_user(), is_equal).await?;
     }

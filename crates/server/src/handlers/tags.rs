@@ -116,8 +116,9 @@ pub async fn open_tag(
 ) -> Result<(Manifest, TagReply)> {
     let (stored, other_manifests) = select_tag(call, name, manifest_hash).await?;
     let (node, tag) = (&call.service.node, Viewer::new(call).describe_tag(&stored));
-    let line_count = (tag.entry_count + tag.difference_count) as usize;
-    call.permit.reserve_memory((line_count * ENTRY_MEMORY_BYTES).min(TAG_MEMORY_BYTES))?;
+    let line_bytes = (tag.entry_count + tag.difference_count) as usize * ENTRY_MEMORY_BYTES;
+    let line_bytes = Some(line_bytes).filter(|_| stored.has_hash_of_files());
+    call.permit.reserve_memory(line_bytes.unwrap_or(usize::MAX).min(TAG_MEMORY_BYTES))?;
     call.service.verified_tags.verify_tag(node, &stored).await?;
     let manifest = Manifest::open(node, &stored).await?;
     let is_visible = |included: &&PathPrefix| call.principal.narrow_prefix(included).is_ok();

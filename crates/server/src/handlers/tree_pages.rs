@@ -32,7 +32,8 @@ const INLINE_FILE_COUNT_MAX: usize = 512;
 /// What a page shows besides the files that the token may read.
 #[derive(Serialize)]
 enum PageSource<'a> {
-    Numbers(&'a ComparisonQuery, deltastore_model::LogDigest),
+    /// With the argument `may_redirect` of `build_tree_page`.
+    Numbers(&'a ComparisonQuery, deltastore_model::LogDigest, bool),
     /// The version of a tag, and an offset in its manifest.
     Tag(deltastore_model::VersionId, u64),
 }
@@ -64,18 +65,24 @@ fn describe_files(
     })
 }
 
-async fn build_tree_page(call: &mut Call, query: &ComparisonQuery) -> Result<Vec<u8>> {
-    let node = &call.service.node;
+/// With `may_redirect`, the result names a shared number instead, if there is one and the page is not the last.
+async fn build_tree_page(
+    call: &mut Call,
+    query: &ComparisonQuery,
+    may_redirect: bool,
+) -> Result<Vec<u8>> {
+    let (node, [_, number]) = (&call.service.node, query.numbers);
     let page = node.compare_trees(query.clone()).await?;
-    let next_cursor = page.next_cursor.as_ref().map(|cursor| call.seal_cursor(cursor));
-    let mut header = TreePageHeader { next_cursor, shared_number: None };
-    if let (FileSelection::ChangedWithin(_, None), [0, number], Some(_)) =
-        (&query.selection, query.numbers, &header.next_cursor)
-    {
+    if may_redirect && page.next_cursor.is_some() {
         let depot = query.prefix.get_depot().unwrap_or_default();
         let shared_number = node.find_shared_number(depot, number).await?;
-        header.shared_number = Some(shared_number).filter(|shared| (1..number).contains(shared));
+        if (1..number).contains(&shared_number) {
+            let header = TreePageHeader { next_cursor: None, shared_number: Some(shared_number) };
+            return Ok(encode_tree_page(&header, &[]));
+        }
     }
+    let next_cursor = page.next_cursor.as_ref().map(|cursor| call.seal_cursor(cursor));
+    let header = TreePageHeader { next_cursor, shared_number: None };
     Ok(run_inline(page.files.len() > INLINE_FILE_COUNT_MAX, || {
         let files = Vec::from_iter(describe_files(&Viewer::new(call), page).flatten());
         encode_tree_page(&header, &files)
@@ -88,6 +95,7 @@ async fn read_tree_page(
     query: &TreePageQuery,
 ) -> Result<Bytes> {
     let cursor: Option<ComparisonCursor> = call.open_cursor(query.cursor.as_deref())?;
+    let may_redirect = cursor.is_none() && query.from.is_none() && !query.shallow;
     let paths = scope.readable_paths.clone();
     let selection = match query.shallow {
         false => FileSelection::ChangedWithin(paths, cursor),
@@ -109,8 +117,9 @@ async fn read_tree_page(
         selection,
         limit: PAGE_FILE_COUNT,
     };
-    let build_page = async |call: &mut Call| build_tree_page(call, &query).await;
-    read_cached_page(call, (scope, PageSource::Numbers(&query, digest)), build_page).await
+    let build_page = async |call: &mut Call| build_tree_page(call, &query, may_redirect).await;
+    read_cached_page(call, (scope, PageSource::Numbers(&query, digest, may_redirect)), build_page)
+        .await
 }
 
 /// Returns the readable lines of the manifest of `tag` from `offset` on.

@@ -9,18 +9,19 @@ use std::sync::Arc;
 use deltastore_cluster::Node;
 use deltastore_model::api::{TAG_DIRECTORY as DIRECTORY, TagDocument, convert_time};
 use deltastore_model::{
-    ChangeId, ChangeNumber, ContentHash, ErrorCode, FilePath, NumberQuery, PathPrefix, Result,
-    Version,
+    ChangeId, ChangeNumber, ContentHash, ErrorCode, FilePath, LogDigest, NumberQuery, PathPrefix,
+    Result, Version,
 };
 use deltastore_store::{ComparisonQuery, FileSelection};
 
-use super::BaseTree;
+use super::{BaseTree, ConflictPolicy, Manifest};
 
 const FORMAT_ATTRIBUTE: &str = "format";
 const PREFIX_ATTRIBUTE: &str = "prefix";
 const ENTRY_COUNT_ATTRIBUTE: &str = "entries";
 const HASH_ATTRIBUTE: &str = "manifest";
 const NUMBER_ATTRIBUTE: &str = "number";
+const DIGEST_ATTRIBUTE: &str = "digest";
 const DIFFERENCE_COUNT_ATTRIBUTE: &str = "differences";
 const PARTIAL_ATTRIBUTE: &str = "partial";
 const REQUEST_ATTRIBUTE: &str = "request";
@@ -28,9 +29,12 @@ const REQUEST_ATTRIBUTE: &str = "request";
 /// What a list of tags shows without reading their manifests.
 pub struct TagAttributes {
     pub prefix: String,
+    /// 0 for a large tree, whose files are not read.
     pub entry_count: u64,
     pub hash: ContentHash,
     pub number: ChangeNumber,
+    /// That of the log at `number`.
+    pub digest: LogDigest,
     pub difference_count: u64,
     pub is_partial: bool,
     /// Is the same for the retries of one request.
@@ -45,6 +49,7 @@ impl From<TagAttributes> for BTreeMap<String, String> {
             (ENTRY_COUNT_ATTRIBUTE.into(), tag.entry_count.to_string()),
             (HASH_ATTRIBUTE.into(), tag.hash.to_string()),
             (NUMBER_ATTRIBUTE.into(), tag.number.to_string()),
+            (DIGEST_ATTRIBUTE.into(), tag.digest.to_string()),
             (DIFFERENCE_COUNT_ATTRIBUTE.into(), tag.difference_count.to_string()),
             (PARTIAL_ATTRIBUTE.into(), tag.is_partial.to_string()),
             (REQUEST_ATTRIBUTE.into(), tag.request_id),
@@ -81,7 +86,23 @@ impl StoredTag {
         self.get_attribute(name).parse().unwrap_or(0)
     }
 
-    /// Returns the result of `TagHasher`, which in format 1 is the hash of the content.
+    /// Returns `None` for a tag of a release through 0.3.1.
+    pub(super) fn get_digest(&self) -> Option<LogDigest> {
+        self.get_attribute(DIGEST_ATTRIBUTE).parse().ok()
+    }
+
+    /// Returns whether `get_manifest_hash` is the hash of the tag's files, as it is unless they are many.
+    pub fn has_hash_of_files(&self) -> bool {
+        self.get_attribute(ENTRY_COUNT_ATTRIBUTE) != "0" || self.get_digest().is_none()
+    }
+
+    /// Returns the result of `TagHasher` for the tag's files.
+    pub async fn compute_hash_of_files(&self, node: &Arc<Node>) -> Result<ContentHash> {
+        let manifest = Manifest::open(node, self).await?;
+        Ok(manifest.hash_entries(node, ConflictPolicy::TakeNewest).await?.finish())
+    }
+
+    /// With `has_hash_of_files`, returns the result of `TagHasher`, which in format 1 is the hash of the content.
     pub fn get_manifest_hash(&self) -> ContentHash {
         let hash = self.get_attribute(HASH_ATTRIBUTE).parse().ok();
         hash.or(self.0.entry.content.map(|content| content.hash)).unwrap_or_default()

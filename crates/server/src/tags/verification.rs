@@ -4,13 +4,13 @@
 use std::sync::Arc;
 
 use deltastore_cluster::Node;
-use deltastore_model::{ErrorCode, Result, VersionId};
+use deltastore_model::{ErrorCode, NumberQuery, Result, VersionId};
 
-use super::{ConflictPolicy, Manifest, StoredTag};
+use super::StoredTag;
 
 const TAG_COUNT_MAX: usize = 1 << 14;
 
-/// The tags whose files have matched their hashes at this node.
+/// The tags whose trees have matched their digests or hashes at this node.
 pub struct VerifiedTags(quick_cache::sync::Cache<VersionId, ()>);
 
 impl Default for VerifiedTags {
@@ -24,9 +24,12 @@ impl VerifiedTags {
         let document = tag.to_document();
         let Some(number) = document.number else { return Ok(()) };
         let verify = async {
-            let manifest = Manifest::open(node, tag).await?;
-            let hasher = manifest.hash_entries(node, ConflictPolicy::TakeNewest).await?;
-            if hasher.finish() == document.manifest {
+            let (prefix, query) = (tag.get_base()?.prefix, NumberQuery::Number(number));
+            let change = node.find_numbered_change(prefix.get_depot().unwrap_or_default(), query);
+            if tag.get_digest() == Some(change.await?.digest)
+                || tag.has_hash_of_files()
+                    && tag.compute_hash_of_files(node).await? == document.manifest
+            {
                 return Ok(());
             }
             Err(ErrorCode::HashMismatch.with_message(format!(

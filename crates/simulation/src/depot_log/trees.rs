@@ -9,7 +9,7 @@ use deltastore_store::{ComparisonQuery, FileSelection};
 
 use super::Claim;
 use crate::client::{Checkout, check_error};
-use crate::random::draw_item;
+use crate::random::{draw_bool, draw_item};
 use crate::verdict::{Checker, count_event, report_violation};
 use crate::world::{Machine, World};
 
@@ -59,6 +59,7 @@ impl World {
         let number = self.find_quorum_number(machine, depot).await?.number;
         let checkout = match checkout {
             Some(checkout) => self.follow_feed(machine, checkout).await?,
+            None if draw_bool(0.5) => self.list_files_from_tree(machine, prefix).await?,
             None => self.list_files(machine, prefix).await?,
         };
         count_event("syncs");

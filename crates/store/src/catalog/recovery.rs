@@ -172,7 +172,7 @@ impl Writer<'_> {
 
     fn replay_change(&self, change: PartialChange) -> Result<()> {
         let PartialChange { id, stamp, entries, location, .. } = change;
-        match self.plan_change(id, &entries) {
+        match self.catalog.tables.plan_change(id, &entries) {
             Ok(Planned::New(plan)) => {
                 return self.commit_change(plan, (id, &entries, &stamp), || Ok(location));
             }

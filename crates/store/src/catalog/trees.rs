@@ -3,8 +3,10 @@
 mod boundaries;
 mod changes;
 mod comparison;
+mod deletions;
 mod identified_operations;
 mod inheritance;
+mod irregular_files;
 mod operations;
 mod reader;
 
@@ -12,5 +14,6 @@ pub use changes::{ChangeFilter, ChangePage, ChangeVersions, VersionCursor};
 pub use comparison::{
     ComparedFile, ComparisonCursor, ComparisonPage, ComparisonQuery, FileSelection,
 };
+pub use irregular_files::IrregularFile;
 pub use reader::TreeHead;
 pub(super) use reader::TreeReader;

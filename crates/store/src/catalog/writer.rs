@@ -48,7 +48,7 @@ struct EntryPlan {
 }
 
 /// The lookups for a change that is not stored and whose parents all are.
-pub(super) struct ChangePlan(Vec<EntryPlan>, DefectMarks);
+pub(super) struct ChangePlan(Vec<EntryPlan>, DefectMarks, InheritedFileIds);
 
 pub(super) enum Planned {
     New(ChangePlan),
@@ -136,20 +136,15 @@ impl EntryPlanner<'_> {
     }
 }
 
-impl Writer<'_> {
-    fn get_tables(&self) -> &Tables {
-        &self.catalog.tables
-    }
-
-    pub fn plan_change(&self, id: ChangeId, entries: &[Entry]) -> Result<Planned> {
-        let tables = self.get_tables();
+impl Tables {
+    pub(super) fn plan_change(&self, id: ChangeId, entries: &[Entry]) -> Result<Planned> {
         let first_version_id = id.get_version_id(0);
-        let is_first_prefix_taken = match tables.find_change(first_version_id)? {
+        let is_first_prefix_taken = match self.find_change(first_version_id)? {
             Lookup::Found(change) => return Ok(Planned::Stored(change)),
             Lookup::Absent { is_prefix_taken } => is_prefix_taken,
         };
         let (mut plans, mut prefixes) = (Vec::with_capacity(entries.len()), BTreeSet::new());
-        let (reader, marker) = (TreeReader::new(tables), DefectMarker::new(tables));
+        let (reader, marker) = (TreeReader::new(self), DefectMarker::new(self));
         let mut planner = EntryPlanner { entries, reader, marker, missing_parents: Vec::new() };
         for (entry_index, entry) in entries.iter().enumerate() {
             let version_id =
@@ -157,7 +152,7 @@ impl Writer<'_> {
             let prefix_key = keys::create_id_prefix_key(version_id);
             let is_prefix_taken = match entry_index {
                 0 => is_first_prefix_taken,
-                _ => tables.index.get(&prefix_key)?.is_some(),
+                _ => self.index.get(&prefix_key)?.is_some(),
             } || (entries.len() > 1
                 && !prefixes.insert(keys::get_id_prefix(version_id)));
             let id_key =
@@ -165,10 +160,17 @@ impl Writer<'_> {
             plans.push(planner.plan_entry(entry, id_key)?);
         }
         Ok(if planner.missing_parents.is_empty() {
-            Planned::New(ChangePlan(plans, planner.marker.into_marks()))
+            let file_ids = InheritedFileIds::derive(entries, |index| &plans[index].parents);
+            Planned::New(ChangePlan(plans, planner.marker.into_marks(), file_ids))
         } else {
             Planned::MissingParents(planner.missing_parents)
         })
+    }
+}
+
+impl Writer<'_> {
+    fn get_tables(&self) -> &Tables {
+        &self.catalog.tables
     }
 
     fn lock_timeline(&self, path: &FilePath) -> MutexGuard<'_, Timeline> {
@@ -186,10 +188,10 @@ impl Writer<'_> {
         if timeline.is_full() {
             timeline.flush_pending(self.get_tables())?;
         }
-        let file_ids = InheritedFileIds::derive(entries, |index| &plan.0[index].parents);
+        drop(timeline);
         let location = append()?;
         let mut batch = IndexBatch::default();
-        put_file_ids(&mut batch, &file_ids, &location.addresses);
+        put_file_ids(&mut batch, &plan.2, &location.addresses);
         plan.1.put_keys(&mut batch);
         for ((plan, entry), &address) in plan.0.into_iter().zip(entries).zip(&location.addresses) {
             batch.put_unordered(&plan.id_key, &keys::encode_number(address));
@@ -217,7 +219,9 @@ impl Writer<'_> {
         }
         let partition = self.catalog.get_partition(entries[0].path.get_depot());
         self.get_tables().enqueue_change(partition, location.addresses[0], &mut batch);
-        self.get_tables().index.write(batch, location.end);
+        // Readers of summaries wait only while the batch becomes visible, not while it is sorted.
+        let lock_timeline = || self.lock_timeline(&entries[0].path);
+        let mut timeline = self.get_tables().index.write_locked(batch, location.end, lock_timeline);
         timeline.push_item(Item::new(location.addresses[0], id, stamp));
         Ok(())
     }

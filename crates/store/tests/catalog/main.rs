@@ -8,6 +8,7 @@ mod fuzz;
 mod many_heads;
 mod model;
 mod operations;
+mod preparation;
 mod trees;
 
 use std::collections::BTreeMap;

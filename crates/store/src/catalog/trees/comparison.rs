@@ -7,6 +7,7 @@ use deltastore_model::api::ChangeTable;
 use deltastore_model::{ChangeId, ChangeNumber, FilePath, PathPrefix, PathRange, PathSet};
 use serde::{Deserialize, Serialize};
 
+use super::deletions::KnownDeletions;
 use super::reader::{LoadedHead, SCAN_COUNT, TreeHead, TreeReader};
 use crate::Result;
 use crate::catalog::Catalog;
@@ -169,36 +170,43 @@ impl Comparison<'_> {
         Ok(None)
     }
 
+    /// Adds `file` if it has content at the higher number, and returns whether it has.
+    fn add_live_file(&mut self, file: &File, deletions: &mut KnownDeletions) -> Result<bool> {
+        let (tables, row) = (self.reader.tables, &self.rows[1]);
+        if deletions.is_deleted(tables, file, row)? {
+            return Ok(false);
+        }
+        let heads = self.reader.find_heads(file, row)?;
+        let is_live = heads.iter().any(|loaded| loaded.head.entry.content.is_some());
+        if is_live {
+            self.add_file([Vec::new(), heads]);
+        } else if let Some(loaded) = heads.last().filter(|_| file.source_states.is_empty()) {
+            deletions.add_deletion(tables, loaded.change.id)?;
+        }
+        Ok(is_live)
+    }
+
     /// Skips the rest of each subdirectory of the first `prefix_length` bytes once it has added a file.
     fn scan_directory(
         &mut self,
         prefix_length: usize,
         mut first_path: String,
     ) -> Result<Option<ComparisonCursor>> {
+        let (tables, mut deletions) = (self.reader.tables, KnownDeletions::default());
         for range in self.ranges {
             while let Some(remainder) = range.intersect(&PathRange::starting_at(&first_path)) {
-                let flow =
-                    self.reader.tables.scan_files(&remainder, self.rows[1].number, |file| {
-                        let path = file.folded_path.as_str();
-                        if !self.begin_step() {
-                            return Ok(ControlFlow::Break((path.into(), true)));
-                        }
-                        let heads = self.reader.find_heads(&file, &self.rows[1])?;
-                        if heads.iter().all(|loaded| loaded.head.entry.content.is_none()) {
-                            return Ok(ControlFlow::Continue(()));
-                        }
-                        self.add_file([Vec::new(), heads]);
-                        // '0' follows '/', so it bounds the paths of a directory.
-                        Ok(path[prefix_length..].find('/').map_or(
-                            ControlFlow::Continue(()),
-                            |end| {
-                                ControlFlow::Break((
-                                    format!("{}0", &path[..prefix_length + end]),
-                                    false,
-                                ))
-                            },
-                        ))
-                    })?;
+                let flow = tables.scan_files(&remainder, self.rows[1].number, |file| {
+                    if !self.begin_step() {
+                        return Ok(ControlFlow::Break((file.folded_path, true)));
+                    }
+                    let (is_live, path) =
+                        (self.add_live_file(&file, &mut deletions)?, file.folded_path);
+                    let Some(end) = path[prefix_length..].find('/').filter(|_| is_live) else {
+                        return Ok(ControlFlow::Continue(()));
+                    };
+                    // '0' follows '/', so it bounds the paths of a directory.
+                    Ok(ControlFlow::Break((format!("{}0", &path[..prefix_length + end]), false)))
+                })?;
                 let ControlFlow::Break((folded_path, is_complete)) = flow else { break };
                 if is_complete {
                     return Ok(Some(ComparisonCursor::File { folded_path }));

@@ -1,0 +1,63 @@
+//! Lists the files of a tree that a tag cannot take as they are, from the index of suspects.
+
+use std::ops::ControlFlow;
+
+use deltastore_model::{ChangeNumber, FilePath, PathRange, PathSet, has_conflict};
+use serde::{Deserialize, Serialize};
+
+use super::reader::TreeReader;
+use crate::Result;
+use crate::catalog::Catalog;
+use crate::catalog::files::File;
+
+/// Keeps the result within one message.
+const FILE_COUNT_MAX: usize = 16_384;
+
+/// A file with content, of which at least one flag is set.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IrregularFile {
+    pub path: FilePath,
+    /// Whether its heads differ in content or mode.
+    pub has_conflict: bool,
+    /// Whether a selected file with content lies below its path.
+    pub is_directory: bool,
+}
+
+impl Catalog {
+    /// Returns the irregular files within `paths` of `depot` at `number`, or `None` if they are too many.
+    pub fn list_irregular_files(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+        paths: &PathSet,
+    ) -> Result<Option<Vec<IrregularFile>>> {
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let row = tables.require_number_row(depot, number)?;
+        let (mut reader, mut files) = (TreeReader::new(tables), Vec::new());
+        let mut examine_file = |file: File| {
+            let heads = reader.find_heads(&file, &row)?;
+            let entries = || heads.iter().map(|loaded| &loaded.head.entry);
+            let Some(newest) = entries().rfind(|entry| entry.content.is_some()) else {
+                return Ok(ControlFlow::Continue(()));
+            };
+            let attributes = Vec::from_iter(entries().map(|entry| entry.attributes.to_map()));
+            let hashes = entries().map(|entry| entry.content.map(|content| content.hash));
+            let (has_conflict, mut is_directory) = (has_conflict(hashes.zip(&attributes)), false);
+            let directory = PathRange::for_prefix(&format!("{}/", file.folded_path));
+            for range in paths.intersect_range(&directory) {
+                is_directory = is_directory || reader.has_live_file(&range, &row)?;
+            }
+            if has_conflict || is_directory {
+                files.push(IrregularFile { path: newest.path.clone(), has_conflict, is_directory });
+            }
+            let is_full = files.len() > FILE_COUNT_MAX;
+            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        };
+        for range in paths.get_ranges() {
+            if tables.scan_suspects(range, number, &mut examine_file)?.is_break() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(files))
+    }
+}
