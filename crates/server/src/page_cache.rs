@@ -41,8 +41,9 @@ impl PageCache {
     ) -> Result<Bytes> {
         let key = blake3::hash(&postcard::to_stdvec(key).expect("a page key is serializable"));
         let build = async {
+            let page = build_page.await?;
             self.build_count.inc();
-            build_page.await.map(|page| CachedPage(page.into_boxed_slice().into()))
+            Result::Ok(CachedPage(page.into_boxed_slice().into()))
         };
         Ok(self.pages.get_or_insert_async(key.as_bytes(), build).await?.0)
     }

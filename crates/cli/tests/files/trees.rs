@@ -11,7 +11,7 @@ use deltastore_client::{
 use deltastore_model::api::{
     Grant, PurgeRequest, TagRequest, TokenReply, TreeQuery, TreeReply, VersionReference,
 };
-use deltastore_model::{CopySource, ErrorCode, FilePath, VersionId};
+use deltastore_model::{CopySource, ErrorCode, FilePath, LogDigest, VersionId};
 use futures::TryStreamExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -92,6 +92,8 @@ fn index_files(files: Vec<ListedFile>) -> FileMap {
     assert!(files.is_sorted_by(|left, right| left.path.get_folded() < right.path.get_folded()));
     let index_file = |ListedFile { path, mut heads }| {
         heads.sort_by_key(|head| head.id);
+        // A slow attempt of a repeated save can lower its time after a page was cached.
+        heads.iter_mut().for_each(|head| head.time = Default::default());
         (path.get_folded().to_owned(), heads)
     };
     files.into_iter().map(index_file).collect()
@@ -214,16 +216,13 @@ async fn numbers_tags_and_heads_agree_with_the_catalog_in_every_form_and_for_eve
     assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
 }
 
-fn count_built_pages(cluster: &DevCluster) -> u64 {
-    let read_count = |name| {
-        let address = cluster.get_node(name).url.trim_start_matches("http://");
-        let (mut stream, token) = (TcpStream::connect(address).unwrap(), cluster.get_token());
-        write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
-        let text = std::io::read_to_string(stream).unwrap();
-        let (_, value) = text.split_once("\ndeltastore_built_tree_pages_total ").unwrap();
-        value.lines().next().unwrap().parse::<u64>().unwrap()
-    };
-    ["a1", "a2", "a3"].map(read_count).iter().sum()
+fn count_built_pages(cluster: &DevCluster, url: &str) -> u64 {
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    let token = cluster.get_token();
+    write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+    let text = std::io::read_to_string(stream).unwrap();
+    let (_, value) = text.split_once("\ndeltastore_built_tree_pages_total ").unwrap();
+    value.lines().next().unwrap().parse().unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -232,16 +231,26 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
     let names = (0..13_000).map(|index| format!("{}{index}", DIRECTORIES[index % 6]));
     let first_number = depot.save_files(names.map(|name| (name, [false; 2]))).await;
     let first = check_tree(&depot.client, &TreeSelector::Number(first_number)).await;
-    let number = depot.save_random_change(random).await;
-    let client = &depot.client;
+    // A small change that is a shared number itself has pages of its own.
+    let is_shared =
+        |digest: &str| u64::from_le_bytes(digest.parse::<LogDigest>().unwrap().0) % 8192 < 6;
+    let (mut shared_number, mut number) = (first_number, depot.save_random_change(random).await);
+    while is_shared(&depot.client.get_position(PREFIX, number).await.unwrap().digest) {
+        (shared_number, number) = (number, depot.save_random_change(random).await);
+    }
 
-    let (page_count, tree) = (count_built_pages(&depot.cluster), Tree::at_number(PREFIX, number));
-    let listings = futures::future::join_all((0..4).map(|_| read_tree(client, &tree))).await;
+    // With one node, no failover builds a page twice.
+    let (client, url) = (&depot.client, depot.cluster.get_node("a1").url.clone());
+    let options = ClientOptions::new(vec![url.clone()], depot.cluster.get_token().into());
+    let node_client = Client::new(ClientOptions { discovers_nodes: false, ..options }).unwrap();
+    read_tree(&node_client, &Tree::at_number(PREFIX, shared_number)).await;
+    let (page_count, tree) =
+        (count_built_pages(&depot.cluster, &url), Tree::at_number(PREFIX, number));
+    let listings = futures::future::join_all((0..4).map(|_| read_tree(&node_client, &tree))).await;
     let expected = read_json_tree(client, number).await;
     assert!(listings.iter().all(|files| *files == expected));
-    // The small change is a shared number itself with a probability of 6 in 8,192.
-    let built_count = count_built_pages(&depot.cluster) - page_count;
-    assert!([2, 4].contains(&built_count), "built_count={built_count}");
+    // One page names the shared number, and one has the difference.
+    assert_eq!(count_built_pages(&depot.cluster, &url) - page_count, 2);
 
     create_tag(
         client,
@@ -255,7 +264,7 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
 
     let (path, versions) = (depot.source.path.to_string(), vec![depot.source.id]);
     let purge = PurgeRequest { path, versions, hashes: Vec::new(), reason: "test".into() };
-    client.purge_contents(&purge).await.unwrap();
+    while !client.purge_contents(&purge).await.unwrap().unconfirmed_nodes.is_empty() {}
     let files = read_tree(client, &first.0).await;
     assert!(files.values().flatten().all(|head| head.purged));
 

@@ -1,0 +1,60 @@
+# Trees as cached pages
+
+**Problem.** A listing cost 560 bytes and 8 µs a file, all on the three replicas of its depot. While 50 agents listed a million files, the artists' p99 of a save rose from 90 to 1,511 ms.
+A mount needs one directory at a time, and a workspace the difference between any two trees. The rules as built are in [trees.md](../../docs/contributor/trees.md).
+
+## Pages or learners
+
+A learner is a replica without a vote that follows the log and waits for a quorum's position. It was compared on paper, with the measured costs of a replica.
+
+| | learners | cached pages |
+|---|---|---|
+| space on each added node | the whole catalog: 220 bytes a version, 65 GB for a studio | a share of the trees in use: about 70 bytes a file, in memory |
+| work for each save | one more apply and sync on every learner | none |
+| work for each listing | the same reads of the catalog again | a copy of cached bytes |
+| after a restart or a new node | a catch-up before the first answer | a miss |
+| heads | a quorum's position, mapped to its own log | a number and the feed of one replica |
+| a proxy outside the cluster | needs the records, so the cluster's secret | caches the same pages |
+| first listing of a tree | spread over all nodes | one replica reads it once, page by page |
+
+Pages win on all but the last row.
+
+## What a page is keyed by
+
+| option | verdict |
+|---|---|
+| The number and its digest alone | Agents that list the heads of a busy depot all get different numbers, so nothing hits. |
+| Merkle pages that a change rewrites | Every save would pay for them. With hashed file names, 1,000 changed files touch more than half of the 1,200 pages of five million. |
+| A page of an earlier number, patched by the node | Each node of the site would fetch the same difference, and decode and encode each page again. |
+| A *shared number* and a difference, merged by the client | Built. The same merge turns a number into the heads or a tag, so the node has one kind of page. |
+
+A shared number is a change whose digest, modulo 8,192, is below its count of versions. So large changes always are, no counter is stored, and all replicas agree.
+
+The cache holds replies, not raw pages. Filtering a raw page would need a decode and an encode for each request, and would show a token how many files are hidden from it.
+The price is one copy for each distinct set of rights, and an empty cache after a purge.
+
+**A wrong first version** sent the files of the first page together with the shared number, and the client discarded them: 124 bytes a file for a tree of 5,000.
+
+## The heads
+
+The design had the replica return the complete heads of every path outside changes 1 to N. The feed already does that, if its cursor starts at the replica's first record outside those changes.
+So the only new request finds that address. The simulation lists half of its new workspaces this way, under the checker of heads.
+
+## The format
+
+A version's id is a hash of its change and index, and so could be 2 bytes in place of 16. The catalog's readers do not return the index, so it is sent. From the format, a file with a random name of 22 characters
+takes about 66 bytes, 82 after one edit, and 98 after more, since its parent and file id are then distinct. **A tree in which most files were edited twice misses the goal of 80.**
+
+## Directories
+
+A directory's listing seeks past each subdirectory once it has found a file with content there. A deleted subdirectory has none, so all its files are passed. Those of a large deletion are
+recognized from the index alone, but not in a branch. A count of live files for each directory would remove that cost, and add a write for each level to every save.
+
+## Tags
+
+`tag create --change` read every file for three things: conflicts, a count, and a hash of the entries. The catalog's index of suspects now gives the conflicts. The count and the hash could follow from the previous tag
+of the prefix, but the first tag of each branch would still read everything. So a large tag has no count, and hashes the log's digest. Small tags keep both, and with them every answer of 0.3.1.
+The digest also replaces the second reading with which each node verified a tag.
+
+## Figures
+
