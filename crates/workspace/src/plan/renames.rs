@@ -270,23 +270,25 @@ fn pair_equal_files(files: &[WorkingFile], [old, new]: &[Vec<usize>; 2]) -> Vec<
 
 /// Makes a new file that has the content of a deleted one a rename of it.
 pub fn detect_renames(prefix: &Prefix, unsaved: &mut [WorkingFile]) -> Result<()> {
-    let (mut deleted, mut by_path) = (HashMap::new(), HashMap::new());
-    for (index, WorkingFile { file, local, .. }) in unsaved.iter().enumerate() {
-        if local.is_none()
-            && let Some(reference) = prefix.create_source(&file.path, file.base)?
+    let (mut deleted, mut vacated) = (HashMap::new(), HashMap::new());
+    for (index, working @ WorkingFile { file, local, .. }) in unsaved.iter().enumerate() {
+        if !working.is_copy_source()
+            && let Some(parent) = prefix.create_source(&file.path, file.base)?
         {
-            by_path.insert(reference.path.get_folded().to_owned(), index);
-            deleted.insert(index, reference);
+            deleted.extend(local.is_none().then(|| (index, parent.clone())));
+            vacated.insert(parent.path.get_folded().to_owned(), (index, parent));
         }
     }
-    // A sync may have given the old path an equal version. Only the deletion's parent links a rename.
+    // A sync may have given the old path an equal version. Only its present parent links a rename.
     let mut linked = HashSet::new();
-    for source in unsaved.iter_mut().filter_map(|unsaved| unsaved.file.source.as_mut()) {
-        if let Some(index) = by_path.get(source.path.get_folded())
-            && deleted[index].content == source.content
+    for (new_index, working) in unsaved.iter_mut().enumerate() {
+        if let Some(source) = &mut working.file.source
+            && let Some((index, parent)) = vacated.get(source.path.get_folded())
+            && parent.content == source.content
+            && (*index != new_index || working.local.is_none())
         {
-            *source = Source { relation: source.relation, ..deleted[index].clone() };
-            linked.insert(index);
+            *source = Source { relation: source.relation, ..parent.clone() };
+            linked.insert(*index);
         }
     }
     let mut groups = HashMap::<_, [Vec<usize>; 2]>::new();
