@@ -33,6 +33,12 @@ answer no probe. That was inferred from the code, not traced. The four changes w
 3. The lock of the partition's summaries is held only while the index's batch becomes visible.
 4. The leader goes on with lock requests while it plans the number of a large change, which took 620 ms.
 
+In a release build of `large-tree`, at two sites of one node and a load average of 150, such a rename took 15 s and sent 0.46 of its stored bytes. The slowest lock and release took 1.2 s, the slowest save 0.53 s, and the slowest read 0.53 s.
+With three sites of three nodes and 10,000 files they took 0.30, 0.16 and 0.09 s.
+
+A first save of 100,000 files sends 1.22 of its stored bytes instead of 1.84, in concurrent runs. Its CPU time did not change: 394 µs a file at each site, in requests for single contents.
+With 12 nodes a site it sent 2.7 times its stored bytes, against 0.9 with 3; the cause was not traced.
+
 **Left.** The append and the index's batch still block other writes of the node; sorting the batch is 40% of that, and could be prepared too.
 
 **A bug that the simulation found:** the end of staging reported progress, which extended the save's deadline beyond 10 s. Half of the random seeds now stage every change of two entries or more.

@@ -58,3 +58,22 @@ The digest also replaces the second reading with which each node verified a tag.
 
 ## Figures
 
+`deltastore-bench large-tree`, release builds, 80 ms between sites. Each is one run on a machine with a load average of 100 to 220, and the agents ran at the lowest priority.
+The figures of 0.3.1 are from another day, with three sites of three nodes.
+
+| a million files, two sites of one node | 0.3.1 | now |
+|---|--:|--:|
+| bytes a file, with 5% edited | 560 | 65 |
+| nodes' CPU time a file: first listing; at a later number | 8 µs | 5.5 µs; 0.12 µs |
+| a listing at a later number | | 0.52 s |
+| six directories, cold; beside 100,000 deleted files | | 13 ms; 72 ms |
+| difference of 1 file; of 50,000 | | 1.2 ms; 1.0 s |
+| `tag create --change` | 4.2 s | 0.30 s |
+| p99 of a save, idle; while 50 agents list | 90; 1,511 ms | 93; 103 ms |
+
+With 100,000 files and three sites of three nodes, two tags took 0.56 and 0.32 s, against 1.06 and 1.21 s for the earlier code in a concurrent run.
+
+**More nodes help less than planned.** With 200,000 files, the agents got 10.4 million files for each CPU second of the busiest node with 3 nodes a site, and 17.2 million with 12: 1.7 times, not 3.
+That CPU time includes the artists' saves. And for each new number a replica still reads one page, only to learn that the tree is large, and then the difference. That page is 2% of such a tree, at 45 times the cost of a cached one.
+
+**Not measured:** five million files, three sites with a million, agents that use `/v1/list`, and the gain of the queue for later pages by itself.
