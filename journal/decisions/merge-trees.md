@@ -99,6 +99,8 @@ a change of case, or a version of a former path if either id is unknown. `cp a b
 A file that `undo` brings back at a path which another leaves is a `copy` with a new id, because the server does not take `restore` for the end of a file.
 
 Two seeds in seven of the model begin with 40 steps whose origins the cluster drops. The other seeds that only rename and merge check that each file keeps one id.
+It did not in 3 of about 13,000 such seeds, without any loss. In one, a sync had given the old path an equal version, which `save` now takes as the source. In two, the file was renamed twice concurrently, and the old path
+had a newer parent by the time of the save. That rename is still stored as a copy with a new id, and the check allows it. `merge` as its origin would keep the id, but also give it to a file that the user has put back.
 
 ## Persistent settings
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{Lock, Version};
-use deltastore_model::ContentHash;
 use deltastore_model::api::TagEntry;
+use deltastore_model::{ContentHash, Origin};
 use deltastore_workspace::commands::{self, StalePolicy, SyncOptions, SyncTarget};
 use deltastore_workspace::{
     Conflict, DIRECTORY_MARKER, Depot, LockReport, SaveReport, Selection, StatusReport, SyncReport,
@@ -276,16 +276,20 @@ impl Model {
         assert_eq!(actual, expected);
     }
 
-    /// No rename, merge or interruption gives a file a second id.
+    /// No rename, merge or interruption gives a file a second id. The exception is the rename of a version
+    /// that an earlier change has moved away already, which may have to be stored as a copy.
     pub fn check_file_ids(&self) {
-        let store = self.store.borrow();
-        for identity in IDENTITIES {
-            let versions = store.changes.iter().flatten().filter(|version| {
-                let path = version.path.get_folded();
-                !version.deleted && path.starts_with(PREFIXES[0]) && path.ends_with(identity)
-            });
-            let file_ids = BTreeSet::from_iter(versions.map(|version| version.file_id));
-            assert_eq!(file_ids.len(), 1, "{identity} has several file ids");
+        let (store, mut ended_ids) = (self.store.borrow(), BTreeSet::new());
+        for versions in &store.changes[PREFIXES.len()..] {
+            for Version { path, copied_from, .. } in
+                versions.iter().filter(|v| v.size > 0 && v.file_id == v.id.into())
+            {
+                let is_second_rename =
+                    copied_from.as_ref().is_some_and(|s| ended_ids.contains(&s.id));
+                assert!(is_second_rename, "path={path:?} has a new file id");
+            }
+            let endings = versions.iter().filter(|v| v.deleted || v.origin == Some(Origin::Rename));
+            ended_ids.extend(endings.flat_map(|version| version.parents.iter().copied()));
         }
     }
 
