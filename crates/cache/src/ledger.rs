@@ -32,7 +32,7 @@ pub struct Ledger {
     pack_length: u32,
 }
 
-fn list_generations(directory: &Path) -> impl Iterator<Item = u32> {
+pub fn list_generations(directory: &Path) -> impl Iterator<Item = u32> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }

@@ -7,6 +7,7 @@
 mod index;
 mod ledger;
 mod pending;
+mod retention;
 mod spool;
 #[cfg(test)]
 mod tests;
@@ -31,10 +32,12 @@ pub use self::verified::VerifiedFile;
 pub const DEFAULT_BUDGET_BYTES: u64 = 20 << 30;
 /// A content up to this size is appended to a pack, and a larger one is a file of its own.
 const PACKED_BYTES_MAX: u64 = 64 << 10;
+const PACK_NAME: &str = "pack";
 /// The small contents of one append.
 const APPENDED_COUNT_MAX: usize = 128;
-/// The cache takes at most the space that would be free without it, divided by this.
-const FREE_SPACE_DIVISOR: u64 = 4;
+/// The cache takes at most this many quarters of the space that would be free without it.
+const FREE_QUARTER_COUNT: u64 = 1;
+const DEDICATED_FREE_QUARTER_COUNT: u64 = 3;
 /// After a failed update of the ledger, such as a timeout of its lock, nothing is added for this long.
 const SUSPENSION: Duration = Duration::from_secs(10);
 
@@ -49,6 +52,7 @@ struct Admission {
 pub struct ContentCache {
     directory: PathBuf,
     budget_bytes: u64,
+    free_quarter_count: u64,
     is_long_lived: bool,
     admission: Mutex<Admission>,
 }
@@ -104,7 +108,13 @@ impl ContentCache {
     /// Touches no file. The cache owns the subdirectory `CACHE_DIRECTORY` of `parent_directory`.
     pub fn new(parent_directory: &Path, budget_bytes: u64) -> Self {
         let directory = parent_directory.join(CACHE_DIRECTORY);
-        Self { directory, budget_bytes, is_long_lived: false, admission: Mutex::default() }
+        Self {
+            directory,
+            budget_bytes,
+            free_quarter_count: FREE_QUARTER_COUNT,
+            is_long_lived: false,
+            admission: Mutex::default(),
+        }
     }
 
     /// Returns a handle for a service, such as a mount, whose additions have no limit in total.
@@ -112,9 +122,14 @@ impl ContentCache {
         Self { is_long_lived: true, ..self }
     }
 
+    /// Like `into_long_lived`, for a service whose volume is there for this cache.
+    pub fn into_dedicated(self) -> Self {
+        Self { free_quarter_count: DEDICATED_FREE_QUARTER_COUNT, ..self.into_long_lived() }
+    }
+
     /// Returns the pack or the file that holds `content`.
     fn get_path(&self, content: Content, location: Location) -> PathBuf {
-        let name = if is_packed(content) { "pack".into() } else { content.hash.to_string() };
+        let name = if is_packed(content) { PACK_NAME.into() } else { content.hash.to_string() };
         self.directory.join(location.generation.to_string()).join(name)
     }
 
@@ -164,7 +179,8 @@ impl ContentCache {
         file
     }
 
-    /// Forgets a content that is damaged or purged. A small one stays in its pack until that is evicted.
+    /// Forgets a content that is damaged or purged. A small one stays in its pack until that is
+    /// evicted, or until `retain_contents`.
     pub fn remove_entry(&self, entry: &Entry) {
         let clear_slot = |index: Index| index.put_location(entry.content.hash, Location::default());
         let _ = Index::open(&self.directory).and_then(clear_slot);
@@ -251,7 +267,7 @@ impl ContentCache {
         let generations = Vec::from_iter(contents.iter().map(find_generation));
         let free_bytes = fs4::available_space(&self.directory)?;
         let reservation = self.update_ledger(|ledger, admitted_bytes| {
-            let share = (free_bytes + ledger.get_total_bytes()) / FREE_SPACE_DIVISOR;
+            let share = (free_bytes + ledger.get_total_bytes()) / 4 * self.free_quarter_count;
             let capacity = self.budget_bytes.min(share.saturating_sub(INDEX_BYTES));
             let recent_bytes_max = capacity / 4 * 3;
             ledger.evict_generations(capacity);

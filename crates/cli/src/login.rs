@@ -41,12 +41,12 @@ pub fn get_variable(name: &str) -> Option<String> {
     (!value.is_empty()).then_some(value)
 }
 
-fn split_urls(text: &str) -> Vec<String> {
+pub fn split_urls(text: &str) -> Vec<String> {
     let urls = text.split(',').map(|url| url.trim().trim_end_matches('/'));
     urls.filter(|url| !url.is_empty()).map(str::to_owned).collect()
 }
 
-fn read_ca_file(path: &Path) -> anyhow::Result<String> {
+pub fn read_ca_file(path: &Path) -> anyhow::Result<String> {
     std::fs::read_to_string(path).with_context(|| format!("cannot read ca_file={path:?}"))
 }
 
@@ -80,7 +80,7 @@ fn read_login() -> anyhow::Result<Option<SavedLogin>> {
     Ok(Some(login))
 }
 
-fn apply_tuning_variables(mut options: ClientOptions) -> anyhow::Result<ClientOptions> {
+pub fn apply_tuning_variables(mut options: ClientOptions) -> anyhow::Result<ClientOptions> {
     if let Some(text) = get_variable("DELTASTORE_RETRY_TIMEOUT_S") {
         let timeout = text.parse().ok().and_then(|value| Duration::try_from_secs_f64(value).ok());
         options.retry_timeout = timeout.ok_or_else(|| {

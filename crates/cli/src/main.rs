@@ -13,6 +13,7 @@ mod login;
 mod mount;
 mod operator;
 mod output;
+mod proxy;
 mod workspace;
 
 use std::process::ExitCode;
@@ -50,6 +51,8 @@ enum Command {
     /// Show a tree as a read-only directory that fetches files on use, until SIGINT or SIGTERM
     #[cfg(target_os = "linux")]
     Mount(mount::MountArguments),
+    /// Serve a site's API from a local cache, for a build farm or a remote office
+    Proxy(proxy::ProxyArguments),
     /// Check a token and store it with the URLs of your site
     Login(login::LoginArguments),
     #[command(flatten)]
@@ -66,6 +69,7 @@ fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus
         Command::History(command) => history::run_command(command, context),
         #[cfg(target_os = "linux")]
         Command::Mount(arguments) => mount::run_mount(arguments, context),
+        Command::Proxy(arguments) => proxy::run_proxy(arguments, context),
         Command::Login(arguments) => login::run_login(arguments, context),
         Command::Operator(command) => operator::run_command(command, context),
         Command::File(command) => files::run_command(command, context),
@@ -115,6 +119,7 @@ fn main() -> ExitCode {
         // A service has a log, and no progress.
         #[cfg(target_os = "linux")]
         Command::Mount(_) => {}
+        Command::Proxy(_) => {}
         _ => deltastore_client::set_activity_observer(activity::report_activity),
     }
     let context = Context::new(arguments.json);

@@ -13,7 +13,6 @@ mod purge;
 mod status;
 mod token;
 
-#[cfg(target_os = "linux")]
 pub use self::node::start_logging;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;

@@ -142,6 +142,11 @@ impl Client {
         Ok(self.get_topology().await?.list_urls())
     }
 
+    /// Like `get_topology`, for a request that may have no valid token to ask for a layout with.
+    pub(crate) fn get_known_topology(&self) -> Arc<Topology> {
+        self.topology.read().clone()
+    }
+
     /// Returns the known nodes. It waits only if no layout is known.
     pub(crate) async fn get_topology(&self) -> Result<Arc<Topology>> {
         let topology = self.topology.read().clone();

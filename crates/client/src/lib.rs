@@ -56,6 +56,6 @@ pub use source::UploadInput;
 pub use source::stat::get_unread_time;
 pub use source::stat::{FileStat, TIMESTAMP_RESOLUTION};
 pub use text::{TEXT_BYTES_MAX, is_text};
-pub use transport::encode_url_text;
+pub use transport::{ByteStream, ForwardedReply, encode_url_text};
 pub use trees::{DirectoryListing, Revision, Tree, TreeSelector};
 pub use upload::{BaseTrial, DeltaCache};

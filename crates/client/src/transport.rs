@@ -2,6 +2,7 @@
 
 mod body;
 mod deadline;
+mod forward;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -16,7 +17,7 @@ use deltastore_scheduler::JobContext;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
-use hyper::{Method, StatusCode, Uri};
+use hyper::{HeaderMap, Method, StatusCode, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -29,6 +30,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::body::{Body, BodyWriter, RequestBody};
 use self::deadline::{ReplyDeadline, compute_timeout};
+pub use self::forward::{ByteStream, ForwardedReply};
 use crate::endpoint::Endpoint;
 use crate::error::{TIMEOUT_MESSAGE, describe_causes};
 use crate::forks::Forks;
@@ -121,7 +123,7 @@ impl Request {
     }
 }
 
-/// A successful response whose body has not been read.
+/// A response whose body has not been read.
 pub(crate) struct Response {
     pub status: StatusCode,
     retry_after: Option<Duration>,
@@ -232,13 +234,17 @@ fn create_pool(connector: &HttpsConnector<ProxyConnector>) -> Pool {
         .build(connector.clone())
 }
 
-/// The state that a timeout changes.
+/// The state that does not depend on the token.
 struct Connections {
     connector: HttpsConnector<ProxyConnector>,
     pool: RwLock<Pool>,
     /// Whether an attempt has missed its deadline. That may have been too short, so later attempts
     /// get longer ones.
     has_timed_out: AtomicBool,
+    shortest_round_trip_us: AtomicU64,
+    has_contact: AtomicBool,
+    /// The site's nodes, which a reply may name as unreachable.
+    nodes: RwLock<BTreeMap<Name, Arc<Endpoint>>>,
 }
 
 impl Connections {
@@ -255,10 +261,6 @@ impl Connections {
 pub(crate) struct Transport {
     connections: Arc<Connections>,
     authorization: HeaderValue,
-    shortest_round_trip_us: AtomicU64,
-    has_contact: AtomicBool,
-    /// The site's nodes, which a reply may name as unreachable.
-    nodes: RwLock<BTreeMap<Name, Arc<Endpoint>>>,
     pub forks: Forks,
 }
 
@@ -280,35 +282,38 @@ impl Transport {
             .enable_http1()
             .wrap_connector(ProxyConnector::new(tcp, &options.urls)?);
         let pool = create_pool(&connector).into();
-        Ok(Self {
-            connections: Connections { connector, pool, has_timed_out: false.into() }.into(),
-            authorization,
+        let connections = Arc::new(Connections {
+            connector,
+            pool,
+            has_timed_out: false.into(),
             shortest_round_trip_us: u64::MAX.into(),
             has_contact: false.into(),
             nodes: RwLock::default(),
-            forks: Forks::default(),
-        })
+        });
+        Ok(Self { connections, authorization, forks: Forks::default() })
     }
 
     pub fn set_nodes(&self, nodes: BTreeMap<Name, Arc<Endpoint>>) {
-        *self.nodes.write() = nodes;
+        *self.connections.nodes.write() = nodes;
     }
 
     /// Returns whether any node has replied to this process.
     pub fn has_contact(&self) -> bool {
-        self.has_contact.load(Ordering::Relaxed)
+        self.connections.has_contact.load(Ordering::Relaxed)
     }
 
     /// Returns the shortest known time to a reply, or zero.
     pub fn get_round_trip(&self) -> Duration {
-        match self.shortest_round_trip_us.load(Ordering::Relaxed) {
+        match self.connections.shortest_round_trip_us.load(Ordering::Relaxed) {
             u64::MAX => Duration::ZERO,
             round_trip_us => Duration::from_micros(round_trip_us),
         }
     }
 
     pub fn record_round_trip(&self, duration: Duration) {
-        self.shortest_round_trip_us.fetch_min(duration.as_micros() as u64, Ordering::Relaxed);
+        self.connections
+            .shortest_round_trip_us
+            .fetch_min(duration.as_micros() as u64, Ordering::Relaxed);
     }
 
     /// Sends `request` once. A status other than 2xx is an error.
@@ -342,14 +347,33 @@ impl Transport {
         for (name, value) in &request.headers {
             builder = builder.header(*name, value);
         }
-        let has_timed_out = self.connections.has_timed_out.load(Ordering::Relaxed);
-        let unknown_bytes =
-            if has_timed_out && request.has_unknown_work { UNKNOWN_WORK_BYTES } else { 0 };
-        let (deadline, body) =
-            ReplyDeadline::observe_body(body, request.work_bytes + unknown_bytes, has_timed_out);
         let message = builder.body(body).map_err(|error| {
             ErrorCode::InvalidRequest.with_message(format!("cannot build the request: {error}"))
         })?;
+        let (_, response) = self
+            .exchange_message(endpoint, message, request.work_bytes, request.has_unknown_work)
+            .await?;
+        if response.status.is_success() {
+            Ok(response)
+        } else {
+            Err(self.forks.add_remedy(response.read_error().await))
+        }
+    }
+
+    /// Sends `message` once, and returns a reply of any status with its headers.
+    async fn exchange_message(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        message: hyper::Request<Body>,
+        work_bytes: u64,
+        has_unknown_work: bool,
+    ) -> Result<(HeaderMap, Response)> {
+        let (parts, body) = message.into_parts();
+        let has_timed_out = self.connections.has_timed_out.load(Ordering::Relaxed);
+        let unknown_bytes = if has_timed_out && has_unknown_work { UNKNOWN_WORK_BYTES } else { 0 };
+        let (deadline, body) =
+            ReplyDeadline::observe_body(body, work_bytes + unknown_bytes, has_timed_out);
+        let message = hyper::Request::from_parts(parts, body);
         let start_time = Instant::now();
         let exchange = self.connections.pool.read().request(message);
         let reply = tokio::select! {
@@ -375,7 +399,7 @@ impl Transport {
         })?;
         endpoint.record_reply(reply.status().is_success());
         self.record_round_trip(start_time.elapsed());
-        self.has_contact.store(true, Ordering::Relaxed);
+        self.connections.has_contact.store(true, Ordering::Relaxed);
         let (head, body) = reply.into_parts();
         if let Some(id) =
             head.headers.get(header::FORK).and_then(|id| id.to_str().ok()?.parse().ok())
@@ -383,7 +407,7 @@ impl Transport {
             self.forks.record_id(id);
         }
         if let Some(Ok(names)) = head.headers.get(header::UNREACHABLE).map(HeaderValue::to_str) {
-            let nodes = self.nodes.read();
+            let nodes = self.connections.nodes.read();
             let endpoints = names.split(',').filter_map(|name| nodes.get(name.trim()));
             endpoints.for_each(|endpoint| endpoint.record_unreachable());
         }
@@ -395,11 +419,7 @@ impl Transport {
             idle_timeout: compute_timeout(unknown_bytes),
             connections: self.connections.clone(),
         };
-        if head.status.is_success() {
-            Ok(response)
-        } else {
-            Err(self.forks.add_remedy(response.read_error().await))
-        }
+        Ok((head.headers, response))
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, StorageKey, Version};
 use deltastore_runtime::watch;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
 use crate::rpc::{EpochObserver, View};
@@ -30,6 +30,8 @@ struct State {
 #[derive(Default)]
 pub(crate) struct PurgedContents {
     state: RwLock<State>,
+    /// The last result of `get_digest`, with its generation.
+    digest: Mutex<Option<(u64, ContentHash)>>,
     is_loaded: watch::Sender<bool>,
     /// Asks for a read of the records before the next poll.
     pub load_request: Notify,
@@ -54,6 +56,17 @@ impl PurgedContents {
     pub fn get_generation(&self) -> u64 {
         let state = self.state.read();
         state.request_change_count + state.durable_order.len() as u64
+    }
+
+    /// Returns a hash of `list_all`, which is equal at the nodes that know the same purges.
+    pub fn get_digest(&self) -> ContentHash {
+        let (mut cached, generation) = (self.digest.lock(), self.get_generation());
+        if let Some((_, digest)) = cached.filter(|cached| cached.0 == generation) {
+            return digest;
+        }
+        let ids = self.list_all().into_iter();
+        let bytes = Vec::from_iter(ids.flat_map(|(key, hash)| key.0.into_iter().chain(hash.0)));
+        cached.insert((generation, ContentHash::compute(&bytes))).1
     }
 
     pub fn get_count(&self) -> usize {

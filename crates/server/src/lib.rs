@@ -25,3 +25,15 @@ pub use auth::{ClusterSecret, create_identity, has_revocation, read_token_id};
 pub use certificates::watch_reload_signal;
 pub use config::{Limits, NodeConfig, read_text_file};
 pub use startup::{raise_open_file_limit, run_node, watch_stop_signals};
+
+/// The listener and the HTTP mechanics, which the proxy shares.
+pub mod frontend {
+    pub use crate::admission::{Admission, Permit};
+    pub use crate::handlers::batches::BATCH_JSON_BYTES_MAX;
+    pub use crate::http::{
+        RequestBody, Response, ResponseBody, create_error_response, create_json_response,
+        create_response,
+    };
+    pub use crate::listener::{HttpService, serve_clients};
+    pub use crate::startup::bind_listener;
+}

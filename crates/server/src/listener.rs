@@ -16,9 +16,8 @@ use tokio::time::{sleep, timeout};
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 
-use crate::admission::{HeadLength, HeadMeter, Permit};
-use crate::certificates::Certificates;
-use crate::service::Service;
+use crate::admission::{Admission, HeadLength, HeadMeter, Permit};
+use crate::http::Response;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a handshake counts toward the limit of a node that sheds requests.
@@ -32,10 +31,20 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
+/// What a listener serves: a node or a proxy.
+pub trait HttpService: Send + Sync + 'static {
+    fn get_admission(&self) -> &Arc<Admission>;
+
+    fn dispatch_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> impl Future<Output = Response> + Send;
+}
+
 async fn serve_requests(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     permit: Permit,
-    service: Arc<Service>,
+    service: Arc<impl HttpService>,
     watcher: Watcher,
 ) -> anyhow::Result<()> {
     let head_length = HeadLength::default();
@@ -65,7 +74,7 @@ async fn serve_connection(
     stream: TcpStream,
     acceptor: Option<TlsAcceptor>,
     mut permit: Permit,
-    service: Arc<Service>,
+    service: Arc<impl HttpService>,
     watcher: Watcher,
 ) -> anyhow::Result<()> {
     stream.set_nodelay(true)?;
@@ -82,8 +91,8 @@ async fn serve_connection(
 
 async fn accept_forever(
     listener: TcpListener,
-    certificates: &Certificates,
-    service: Arc<Service>,
+    get_acceptor: impl Fn() -> Option<TlsAcceptor>,
+    service: Arc<impl HttpService>,
     shutdown: &GracefulShutdown,
 ) {
     loop {
@@ -95,9 +104,9 @@ async fn accept_forever(
                 continue;
             }
         };
-        let acceptor = certificates.get_acceptor();
+        let acceptor = get_acceptor();
         // Closing at once sends the client to another node sooner than a full backlog would.
-        let mut permit = service.admission.create_permit(client.ip());
+        let mut permit = service.get_admission().create_permit(client.ip());
         if permit.admit_connection().is_err()
             || (acceptor.is_some() && permit.admit_handshake().is_err())
         {
@@ -114,15 +123,16 @@ async fn accept_forever(
 }
 
 /// Serves clients until `stop_signal`, then closes the port and finishes the requests in progress.
+/// `get_acceptor` returns `None` for plain HTTP.
 pub async fn serve_clients(
     listener: TcpListener,
-    certificates: &Certificates,
-    service: Arc<Service>,
+    get_acceptor: impl Fn() -> Option<TlsAcceptor>,
+    service: Arc<impl HttpService>,
     stop_signal: impl Future<Output = ()>,
 ) {
     let shutdown = GracefulShutdown::new();
     tokio::select! {
-        () = accept_forever(listener, certificates, service, &shutdown) => {}
+        () = accept_forever(listener, get_acceptor, service, &shutdown) => {}
         () = stop_signal => tracing::info!("stopping"),
     }
     if timeout(SHUTDOWN_TIMEOUT, shutdown.shutdown()).await.is_err() {

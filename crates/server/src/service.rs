@@ -20,6 +20,7 @@ use crate::config::Limits;
 use crate::handlers::reads::ChainVerdicts;
 use crate::handlers::tickets::take_ticket;
 use crate::http::*;
+use crate::listener::HttpService;
 use crate::metrics::Metrics;
 use crate::page_cache::PageCache;
 use crate::purged_imports::PurgedImports;
@@ -88,6 +89,19 @@ impl Call {
         }
         Err(ErrorCode::Unavailable
             .with_message("the access rules changed during the request; retry"))
+    }
+
+    /// Returns the value of `header::READ_SCOPE`, if the request asks for it. It covers all that decides
+    /// a lookup of a version or a page of a numbered tree; see `journal/decisions/proxy.md`.
+    fn compute_read_scope(&self) -> Option<String> {
+        self.parts.headers.get(header::READ_SCOPE)?;
+        let Service { node, secret, .. } = &*self.service;
+        let layout = node.get_layout();
+        let history = (layout.epoch, layout.random_id, &layout.restores, &layout.recovery_ids);
+        let reads = postcard::to_stdvec(&(self.principal.get_readable_paths(), history)).ok()?;
+        let [reads, purges] = [&reads[..], &node.get_purge_digest().0]
+            .map(|value| secret.mask_value(&[header::READ_SCOPE.as_bytes(), value].concat()));
+        Some(format!("{:.32}.{:.32}", reads.to_hex(), purges.to_hex()))
     }
 
     pub fn get_readable_path(&self) -> Result<FilePath> {
@@ -164,8 +178,14 @@ impl Service {
             limits,
         })
     }
+}
 
-    pub async fn dispatch_request(self: Arc<Self>, request: Request<Incoming>) -> Response {
+impl HttpService for Service {
+    fn get_admission(&self) -> &Arc<Admission> {
+        &self.admission
+    }
+
+    async fn dispatch_request(self: Arc<Self>, request: Request<Incoming>) -> Response {
         let (parts, incoming) = request.into_parts();
         let idle_timeout = Duration::from_millis(self.limits.body_idle_timeout_ms);
         let body = RequestBody::new(incoming, idle_timeout, parts.headers.contains_key(EXPECT));
@@ -200,7 +220,9 @@ impl Service {
         self.metrics.record_request(route_index, error_code, start_time.elapsed());
         response
     }
+}
 
+impl Service {
     /// Leaves the permit of an admitted request in `reply_permit`, also after an error.
     async fn run_route(
         self: &Arc<Self>,
@@ -252,11 +274,18 @@ impl Service {
             remote_pull: Default::default(),
             parameter_offset,
         };
+        let read_scope = call.compute_read_scope().filter(|_| access == Access::Read);
         let mut result = context.run_async(handler(&mut call)).await;
         if access == Access::Read
             && let Err(error) = call.confirm_rights().await
         {
             result = Err(error.into());
+        }
+        if let (Ok(response), Some(scope)) = (&mut result, read_scope)
+            && call.compute_read_scope().as_ref() == Some(&scope)
+        {
+            let value = scope.try_into().expect("a scope is ASCII");
+            response.headers_mut().insert(header::READ_SCOPE, value);
         }
         *reply_permit = Some(call.permit);
         if let Ok(response) = &mut result

@@ -59,7 +59,7 @@ fn reserve_file_descriptors() {
     }
 }
 
-fn bind_listener(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+pub fn bind_listener(setting: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     // On Unix this allows a restart despite closing connections; on Windows it would share the port.
     socket.set_reuseaddr(cfg!(unix))?;
@@ -145,7 +145,7 @@ async fn serve_node(
         peer_listen = %config.peer_listen,
         "started"
     );
-    serve_clients(client_listener, &certificates, service, stop_signal).await;
+    serve_clients(client_listener, || certificates.get_acceptor(), service, stop_signal).await;
     node.flush_stores().await;
     tracing::info!(node = &*config.name, "stopped");
     Ok(())

@@ -94,6 +94,11 @@ impl Node {
         self.purged.get_generation()
     }
 
+    /// Returns a hash of the purged contents that this node knows.
+    pub fn get_purge_digest(&self) -> deltastore_model::ContentHash {
+        self.purged.get_digest()
+    }
+
     pub async fn search_changes(&self, filter: ChangeFilter) -> Result<ChangePage> {
         let (depot, number) =
             (filter.depot.clone(), NumberQuery::LastFrom(filter.numbers.end.saturating_sub(1)));

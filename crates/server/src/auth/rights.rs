@@ -179,6 +179,10 @@ impl Principal {
         self.right_depth
     }
 
+    pub fn get_readable_paths(&self) -> &PathSet {
+        &self.readable
+    }
+
     pub fn can_read(&self, path: &FilePath) -> bool {
         self.readable.contains(path.get_folded())
     }

@@ -1,0 +1,222 @@
+//! What the site decides: whether a token is valid, which versions it may read, and its tree pages.
+//!
+//! The site names a *read scope* for each token, which changes with its rights and with each purge.
+//! Every request gets its scope anew, and lookups and pages are shared only within one scope.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use deltastore_client::{Client, Error, Result};
+use deltastore_model::api::{self, ReadEntry, ReadHeader, ReadRequest, ReadResult, header};
+use deltastore_model::{Content, ErrorCode, VersionId};
+use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, HeaderValue};
+use hyper::{HeaderMap, Method, Uri};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use crate::flights::Flights;
+use crate::metrics::Metrics;
+
+const TOKEN_COUNT_MAX: usize = 16_384;
+/// About 100 bytes each.
+const LOOKUP_COUNT_MAX: usize = 4 << 20;
+const PAGE_CACHE_BYTES: u64 = 512 << 20;
+const PAGE_COUNT_ESTIMATE: usize = 1024;
+const REPLY_BYTES_MAX: usize = 1 << 30;
+/// What an entry of a cache takes besides its bytes.
+const ENTRY_OVERHEAD_BYTES: u64 = 128;
+
+type Key = [u8; blake3::OUT_LEN];
+/// The start of a token's last check, and its result.
+type LastCheck = tokio::sync::Mutex<Option<(Instant, Result<Caller>)>>;
+
+#[derive(Clone)]
+pub struct ByteWeighter;
+
+impl<K> Weighter<K, Bytes> for ByteWeighter {
+    fn weight(&self, _key: &K, bytes: &Bytes) -> u64 {
+        bytes.len() as u64 + ENTRY_OVERHEAD_BYTES
+    }
+}
+
+/// The sender of a request, whose token the site has accepted since that request arrived.
+#[derive(Clone)]
+pub struct Caller {
+    /// The token and the fork ids.
+    pub credentials: HeaderMap,
+    scope: HeaderValue,
+    /// Names the purges that all results of this caller obey. `None` if the nodes disagreed.
+    pub purge_digest: Option<u128>,
+    pub fork_id: Option<HeaderValue>,
+}
+
+fn compute_key<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Key {
+    let mut hasher = blake3::Hasher::new();
+    for part in parts {
+        hasher.update(&part.len().to_le_bytes()).update(part);
+    }
+    hasher.finalize().into()
+}
+
+pub struct Site {
+    client: Client,
+    metrics: Arc<Metrics>,
+    checks: Cache<Key, Arc<LastCheck>>,
+    lookups: Cache<Key, Content>,
+    lookup_flights: Flights<Key, Content>,
+    pages: Cache<Key, Bytes, ByteWeighter>,
+}
+
+impl Site {
+    pub fn new(client: Client, metrics: Arc<Metrics>) -> Self {
+        Self {
+            client,
+            metrics,
+            checks: Cache::new(TOKEN_COUNT_MAX),
+            lookups: Cache::new(LOOKUP_COUNT_MAX),
+            lookup_flights: Flights::default(),
+            pages: Cache::with_weighter(PAGE_COUNT_ESTIMATE, PAGE_CACHE_BYTES, ByteWeighter),
+        }
+    }
+
+    /// Sends a read that asks for its scope.
+    async fn send_read(
+        &self,
+        credentials: &HeaderMap,
+        (method, uri): (Method, Uri),
+        body: Bytes,
+    ) -> Result<(HeaderMap, Bytes)> {
+        let mut head = hyper::Request::new(()).into_parts().0;
+        (head.method, head.uri, head.headers) = (method, uri, credentials.clone());
+        head.headers.insert(header::READ_SCOPE, HeaderValue::from_static("1"));
+        head.headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("zstd"));
+        let reply = self.client.forward_repeatable(&head, body).await?;
+        let (headers, body) = reply.read_success(REPLY_BYTES_MAX).await?;
+        if !headers.contains_key(CONTENT_ENCODING) {
+            return Ok((headers, body));
+        }
+        let refuse = |error| Error::InvalidReply(format!("a reply is not valid zstd: {error}"));
+        Ok((headers, zstd::decode_all(&body[..]).map_err(refuse)?.into()))
+    }
+
+    async fn fetch_caller(&self, credentials: HeaderMap) -> Result<Caller> {
+        self.metrics.authorizations.inc();
+        let request = (Method::GET, Uri::from_static("/v1/whoami"));
+        let (mut headers, _) = self.send_read(&credentials, request, Bytes::new()).await?;
+        let scope = headers.remove(header::READ_SCOPE).ok_or_else(|| {
+            ErrorCode::Unavailable.with_message(
+                "the proxy's site named no read scope; retry, and upgrade the site if this persists",
+            )
+        })?;
+        let purges = scope.to_str().ok().and_then(|text| text.split_once('.'));
+        let purge_digest = purges.and_then(|(_, text)| u128::from_str_radix(text, 16).ok());
+        Ok(Caller { credentials, scope, purge_digest, fork_id: headers.remove(header::FORK) })
+    }
+
+    /// Has the site check the token in `headers`. The requests of one token share a check only if it
+    /// began after their arrival, so no revocation, rule or purge takes effect later than at the site.
+    pub async fn authorize_caller(&self, headers: &HeaderMap) -> Result<Caller> {
+        let arrival_time = Instant::now();
+        let is_credential = |name| name == AUTHORIZATION || name == header::FORK;
+        let credentials = headers.iter().filter(|(name, _)| is_credential(*name));
+        let credentials = HeaderMap::from_iter(credentials.map(|(n, v)| (n.clone(), v.clone())));
+        let key = compute_key(credentials.iter().flat_map(|(n, v)| [n.as_ref(), v.as_bytes()]));
+        let slot = self.checks.get_or_insert_with(&key, || Result::Ok(Arc::default()))?;
+        let mut last_check = slot.lock().await;
+        match &*last_check {
+            Some((start_time, result)) if *start_time > arrival_time => result.clone(),
+            _ => {
+                last_check.insert((Instant::now(), self.fetch_caller(credentials).await)).1.clone()
+            }
+        }
+    }
+
+    /// Returns the site's result for each of `versions`, and whether they are of the caller's scope.
+    async fn fetch_lookups(
+        &self,
+        caller: &mut Caller,
+        versions: Vec<(&str, VersionId)>,
+    ) -> Result<(Vec<Result<Content>>, bool)> {
+        let create_entry = |(path, id): (&str, _)| ReadEntry {
+            path: path.into(),
+            id,
+            lookup_only: true,
+            ..ReadEntry::default()
+        };
+        let request = ReadRequest { entries: versions.into_iter().map(create_entry).collect() };
+        if request.entries.is_empty() {
+            return Ok((Vec::new(), true));
+        }
+        self.metrics.lookups.inc_by(request.entries.len() as u64);
+        let body = serde_json::to_vec(&request).expect("an API document is serializable");
+        let target = (Method::POST, Uri::from_static("/v1/read"));
+        let (headers, mut reply) = self.send_read(&caller.credentials, target, body.into()).await?;
+        let omission = Error::InvalidReply("the site omitted the lookup of a version".into());
+        let mut results = vec![Err(omission); request.entries.len()];
+        while let Some((ReadHeader { index, result }, _)) = api::split_frame(&mut reply)? {
+            match (results.get_mut(index), result) {
+                (Some(slot), ReadResult::Content { hash, size, .. }) => {
+                    *slot = Ok(Content { hash, size })
+                }
+                (Some(slot), ReadResult::Failure(failure)) => *slot = Err(failure.into()),
+                _ => {}
+            }
+        }
+        let is_in_scope = headers.get(header::READ_SCOPE) == Some(&caller.scope);
+        caller.purge_digest.take_if(|_| !is_in_scope);
+        Ok((results, is_in_scope))
+    }
+
+    /// Returns the content of each of `versions`, at most one batch, or the site's refusal of it.
+    pub async fn look_up_versions(
+        &self,
+        caller: &mut Caller,
+        versions: &[(&str, VersionId)],
+    ) -> Result<Vec<Result<Content>>> {
+        let (mut results, mut leaders, mut followers) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, (path, id)) in versions.iter().enumerate() {
+            let key = compute_key([caller.scope.as_bytes(), path.as_bytes(), &id.0]);
+            results.push(self.lookups.get(&key).map(Ok));
+            if results[index].is_none() {
+                match self.lookup_flights.join_flight(key) {
+                    (_, Some(leader)) => leaders.push((index, key, leader)),
+                    (outcome, None) => followers.push((index, outcome)),
+                }
+            }
+        }
+        let own_versions = Vec::from_iter(leaders.iter().map(|leader| versions[leader.0]));
+        let (own_results, is_in_scope) = self.fetch_lookups(caller, own_versions).await?;
+        for ((index, key, leader), result) in leaders.into_iter().zip(own_results) {
+            if is_in_scope && let Ok(content) = result {
+                self.lookups.insert(key, content);
+                leader.publish_result(content);
+            }
+            results[index] = Some(result);
+        }
+        for (index, outcome) in followers {
+            results[index] = outcome.await.ok().map(Ok);
+        }
+        // A refusal names its user, so it is never shared.
+        let pending = versions.iter().zip(&results).filter(|(_, result)| result.is_none());
+        let pending = Vec::from_iter(pending.map(|(version, _)| *version));
+        let mut fetched = self.fetch_lookups(caller, pending).await?.0.into_iter();
+        Ok(results.into_iter().filter_map(|result| result.or_else(|| fetched.next())).collect())
+    }
+
+    /// Returns the page of a numbered tree that `uri` names.
+    pub async fn get_page(&self, caller: &Caller, uri: &Uri) -> Result<Bytes> {
+        let key = compute_key([caller.scope.as_bytes(), uri.query().unwrap_or("").as_bytes()]);
+        let guard = match self.pages.get_value_or_guard_async(&key).await {
+            Ok(page) => return Ok(page),
+            Err(guard) => guard,
+        };
+        self.metrics.fetched_pages.inc();
+        let request = (Method::GET, uri.clone());
+        let (headers, page) = self.send_read(&caller.credentials, request, Bytes::new()).await?;
+        if headers.get(header::READ_SCOPE) == Some(&caller.scope) {
+            let _ = guard.insert(page.clone());
+        }
+        Ok(page)
+    }
+}
