@@ -77,7 +77,7 @@ new path, merges, fetches the texts, applies the policy, and writes each path on
 |---|---|
 | The trees are keyed by file id. | A workspace can have one id at two paths: two renames that were both kept, or two branches below its prefix. A branch that was stored as copies has other ids than its source. So ids pair the files first, and the trees are keyed by the index of the pair. |
 | A state of 0.3.1 fetches its ids. | Nothing needs to. A known id only saves reading the file's log, and each sync or save fills it in. |
-| A file is found by its id in the state. | That needs an index with a random key for each file. The log of the old path leads to the new one, and the state maps the unsaved renames. |
+| A file is found by its id in the state. | That needs an index with a random key for each file. The log of the old path leads to the new one, and the state maps the unsaved renames. A rename from before a branch is in neither log, so `cherry-pick` reads the whole state once if a path lacks its id. |
 | Two renames of a file conflict. | In `undo` of a rename, the user asks for that path whatever the file is called now, and the tests say so. Rewriting `base` to our path would have respelled directories, hence an option. |
 | `sync` is a merge. | It never combines two changes: a path advances or stays. Heads are by path, a file with several is outside any tree, and a merge by id cannot stream a clone in the order of its paths. It would also add 3 to 5 s for a million files. Reasoned, not built. |
 | `revert` is a merge. | It writes recorded bases at their own paths. Its code is in which unsaved files it may drop. |
@@ -99,7 +99,7 @@ a change of case, or a version of a former path if either id is unknown. `cp a b
 A file that `undo` brings back at a path which another leaves is a `copy` with a new id, because the server does not take `restore` for the end of a file.
 
 Two seeds in seven of the model begin with 40 steps whose origins the cluster drops. The other seeds that only rename and merge check that each file keeps one id.
-It did not in 3 of about 13,000 such seeds, without any loss. In one, a sync had given the old path an equal version, which `save` now takes as the source. In two, the file was renamed twice concurrently, and the old path
+It did not in 4 of about 16,000 such seeds, without any loss. In one, a sync had given the old path an equal version, which `save` now takes as the source. In three, the file was renamed or merged concurrently, and the old path
 had a newer parent by the time of the save. That rename is still stored as a copy with a new id, and the check allows it. `merge` as its origin would keep the id, but also give it to a file that the user has put back.
 
 ## Persistent settings

@@ -77,3 +77,18 @@ fn the_new_path_of_a_rename_is_never_guessed() {
     assert_eq!(unsaved[0]["new_paths"], json!(["backup", "renamed"]));
     bob.run_json(&["resolve", "a", "--into", "renamed"], 0);
 }
+
+#[test]
+fn cherry_pick_finds_a_file_that_was_renamed_between_two_branches() {
+    let (cluster, ann, _) = start_pair(&[("main/old", &number_lines())]);
+    ann.run_json(&["branch", "create", "game/main", "game/first"], 0);
+    save_rename(&ann, "main/old", "main/new", 0);
+    ann.run_json(&["branch", "create", "game/main", "game/second"], 0);
+    ann.run_json(&["sync"], 0);
+    save_line(&ann, "first/old", 5, "fix", 0);
+    let second = User::new(&cluster, "a");
+    second.run_json(&["clone", "game/second", "."], 0);
+    second.run_json(&["cherry-pick", "game/first", &get_last_number(&ann)], 0);
+    assert_eq!(second.list_unsaved(), ["modified new"]);
+    assert_lines(&second, "new", &["fix"]);
+}

@@ -11,9 +11,9 @@ use deltastore_model::{
 
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{MergeOutcome, merge_into_workspace};
-use crate::commands::observe::load_constraints;
+use crate::commands::observe::{load_constraints, observe_keys};
 use crate::commands::pick::matching::{
-    Location, assign_working_files, locate_branch_file, locate_own_file,
+    Location, assign_working_files, find_moved_ids, locate_branch_file, locate_own_file,
 };
 use crate::commands::resolve::merge::merge_heads;
 use crate::commands::save::submit::record_stored_save;
@@ -252,10 +252,14 @@ async fn apply_edits(
         }));
     }
     let mut files = pair_files(base, theirs);
+    let is_own = source.prefix == depot.prefix;
+    let moved_keys = find_moved_ids(&workspace.state, if is_own { &[] } else { &files })?;
     let locate_file = async |file: &FileSides| {
-        let location = match source.prefix == depot.prefix {
-            true => locate_own_file(workspace, depot, file).await?,
-            false => locate_branch_file(workspace, depot, source, file).await?,
+        let id = file.base.as_ref().and_then(|base| base.source.file_id);
+        let location = match id.and_then(|id| moved_keys.get(&id)) {
+            Some(key) => observe_keys(workspace, [&**key])?.remove(0).into(),
+            None if is_own => locate_own_file(workspace, depot, file).await?,
+            None => locate_branch_file(workspace, depot, source, file).await?,
         };
         let Location { working, .. } = &location;
         check_included(&constraints.included, &working.key, &working.file.path)?;

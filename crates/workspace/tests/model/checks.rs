@@ -277,7 +277,7 @@ impl Model {
     }
 
     /// No rename, merge or interruption gives a file a second id. The exception is the rename of a version
-    /// that an earlier change has moved away already, which may have to be stored as a copy.
+    /// that an earlier change has moved or merged already, which may have to be stored as a copy.
     pub fn check_file_ids(&self) {
         let (store, mut ended_ids) = (self.store.borrow(), BTreeSet::new());
         for versions in &store.changes[PREFIXES.len()..] {
@@ -288,7 +288,9 @@ impl Model {
                     copied_from.as_ref().is_some_and(|s| ended_ids.contains(&s.id));
                 assert!(is_second_rename, "path={path:?} has a new file id");
             }
-            let endings = versions.iter().filter(|v| v.deleted || v.origin == Some(Origin::Rename));
+            let endings = versions
+                .iter()
+                .filter(|v| v.deleted || matches!(v.origin, Some(Origin::Rename | Origin::Merge)));
             ended_ids.extend(endings.flat_map(|version| version.parents.iter().copied()));
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use deltastore_client::Result;
-use deltastore_model::{VersionId, fold_path};
+use deltastore_model::{FileId, VersionId, fold_path};
 
 use crate::commands::merge::merge_versions;
 use crate::commands::observe::{observe_keys, observe_path};
@@ -13,6 +13,7 @@ use crate::plan::history::collect_ancestors;
 use crate::plan::merge::sides::{FileSides, SavedFile, join_files};
 use crate::plan::renames::list_moved_files;
 use crate::remote::depot::Depot;
+use crate::state::State;
 use crate::state::file::{Base, FileValue, has_content};
 use crate::workspace::Workspace;
 
@@ -108,6 +109,29 @@ pub async fn locate_own_file(
         Some(path) => observe_path(workspace, &path).map(Into::into),
         None => Ok(location),
     }
+}
+
+/// Returns the key of each file of another branch that the workspace has, once, at another path. A rename
+/// from before the workspace's branch began is in no log of that branch.
+pub fn find_moved_ids(state: &State, files: &[FileSides]) -> Result<HashMap<FileId, String>> {
+    let find_id = |base: Option<Base>| base.filter(|base| base.value.is_some())?.file_id;
+    let mut keys = HashMap::<_, Vec<String>>::new();
+    for base in files.iter().flat_map(|file| &file.base) {
+        let own_id = find_id(state.find_file(base.get_key(), "")?.base);
+        keys.extend(
+            base.source.file_id.filter(|id| own_id != Some(*id)).map(|id| (id, Vec::new())),
+        );
+    }
+    if !keys.is_empty() {
+        for record in state.iterate_records("") {
+            let record = record?;
+            if let Some(keys) = find_id(record.get_base()?.1).and_then(|id| keys.get_mut(&id)) {
+                keys.push(record.get_key().into());
+            }
+        }
+    }
+    keys.retain(|_, keys| keys.len() == 1);
+    Ok(keys.into_iter().map(|(id, mut keys)| (id, keys.remove(0))).collect())
 }
 
 /// Locates `file` of the branch `source`. Either branch may have renamed it since they parted, and one that
