@@ -13,6 +13,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Base selection and recompression](decisions/base-selection.md)
 - [The benchmark and the fault harness](decisions/benchmark-design.md)
 - [The Blender add-on](decisions/blender-add-on.md)
+- [A branch is one entry of the depot log](decisions/branches.md)
 - [Cached heads](decisions/cached-heads.md)
 - [The catalog's records and keys](decisions/catalog-layout.md)
 - [Converting only the streams that changed](decisions/changed-streams.md)
@@ -27,12 +28,14 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [One content cache for each user](decisions/content-cache.md)
 - [Several content disks in one node](decisions/content-disks.md)
 - [The content store's inserts, reads and fault tests](decisions/content-store.md)
+- [A save whose holder is down](decisions/dead-holder-saves.md)
 - [Delta matching](decisions/delta-matching.md)
 - [Repairing a delta as a delta](decisions/delta-repair.md)
 - [The depot log](decisions/depot-log.md)
 - [Composing and inverting stored deltas](decisions/derived-deltas.md)
 - [When a disk fault has ended](decisions/disk-fault-end.md)
 - [Erased sites, forgotten epochs and diverged logs](decisions/erased-sites.md)
+- [Failover: wait for a silent node once](decisions/failover.md)
 - [Admission: one kind of budget, shared between users](decisions/fair-admission.md)
 - [Folded against sequential reads](decisions/folded-reads.md)
 - [Clients tell two halves of a cluster apart](decisions/fork-ids.md)
@@ -45,6 +48,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A save while its holder hangs](decisions/hung-holder.md)
 - [Which purges an import obeys](decisions/import-purges.md)
 - [Marking incomplete changes](decisions/incomplete-changes.md)
+- [Staging large changes](decisions/large-changes.md)
 - [Refusing a save over a lock](decisions/locked-saves.md)
 - [A lost version never succeeds a head that its workspace has not had](decisions/lost-versions-without-clocks.md)
 - [What the manual contains](decisions/manual.md)
@@ -52,27 +56,33 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [One merge of trees](decisions/merge-trees.md)
 - [A read-only mount that the kernel serves by itself](decisions/mount.md)
 - [Splitting `Node` into components](decisions/node-components.md)
+- [One rebuild before the acknowledgement](decisions/one-rebuild.md)
 - [One round for a save, and pushing a delta while it is made](decisions/one-round-saves.md)
+- [Large pushes go to one site first](decisions/one-site-first.md)
 - [One stream for a save](decisions/one-stream.md)
 - [Overload: shed on the backlog, not on the requests in progress](decisions/overload.md)
 - [The number that a sync reports](decisions/poll-number.md)
+- [A caching proxy that shares what equal rights may read](decisions/proxy.md)
 - [What an unattended purge selects](decisions/purge-selection.md)
 - [Purge](decisions/purge.md)
 - [Read routes: serving popular files from other nodes' caches](decisions/read-routes.md)
 - [Rebalancing: measured overrides on top of hashing](decisions/rebalancing.md)
 - [Recompression beside saves](decisions/recompression.md)
 - [One revision of the record format](decisions/record-format-3.md)
+- [The order of repair, and lost contents](decisions/repair-order-and-loss.md)
 - [Save As, copies and moves](decisions/save-as.md)
 - [The save path: who coordinates, and what a round trip buys](decisions/save-protocol.md)
 - [One scheduler: contexts and deadlines](decisions/scheduler.md)
 - [A second local copy of recent content](decisions/second-local-copy.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Rebuilding an erased site](decisions/site-rebuild.md)
+- [Rebuilding small contents](decisions/small-rebuild.md)
 - [Edits that an editor wrote from a replaced version](decisions/stale-editor-buffers.md)
 - [The on-disk index: sorted runs or redb](decisions/storage-index.md)
 - [The log: torn tails, damage and large records](decisions/storage-log.md)
 - [Downloads send what is stored](decisions/stored-downloads.md)
 - [Streaming a large save](decisions/streaming-saves.md)
+- [A sync costs its difference, and a clone streams](decisions/sync-by-difference.md)
 - [What a sync may assume](decisions/sync-checks.md)
 - [The requests and the waits of one sync](decisions/sync-requests.md)
 - [Starting the systemd unit](decisions/systemd-unit.md)
@@ -82,6 +92,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The token form, its matcher and its speed](decisions/token-form.md)
 - [Tokens and rights](decisions/tokens.md)
 - [Transport between nodes](decisions/transport.md)
+- [Trees as cached pages](decisions/tree-pages.md)
 - [Trees by number, small tags and branches](decisions/trees-and-tags.md)
 - [Proving the upgrade](decisions/upgrade.md)
 - [The web page: directories and large downloads](decisions/web-page.md)
@@ -100,6 +111,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Figures of 0.2.0](measurements/figures-of-0.2.0.md)
 - [Figures of 0.3.0 beside the release 49ab8a7](measurements/figures-of-0.3.0.md)
 - [Figures of commit 748b64b](measurements/figures-of-748b64b.md)
+- [Independent check of branches, one rebuild, access rules and mounts](measurements/independent-check-of-branches-and-one-rebuild.md)
 - [The second tester's report on format 3, the scheduler and the cache](measurements/independent-check-of-format-3-final.md)
 - [The independent check of catalog format 3, the scheduler and the cache](measurements/independent-check-of-format-3.md)
 - [Independent check](measurements/independent-check.md)

@@ -65,3 +65,24 @@ Files of 2,000 random bytes, with 200 appended to each for the sync; two nodes, 
 It now gives a node 1 Gbit/s instead of 2, saves a quarter of the changes at another site and a third through workspaces, waits for busy files, and keeps access times, so earlier figures are not comparable.
 Two thirds of the changes are still replayed, since the clients have eight cores, and a replayed change has at most the site's idle files, of 60. Replies of 0.3.1 lack `file_id`; a default in the product would give all files one id, hence the feature `optional-file-ids`.
 Not measured: faults, twice the load, the default duration, and the job queues by themselves.
+
+## After one rebuild, failover and short time slices
+
+`f2c11515` against `21674545`, `--duration-s 55`, seeds 1 to 3, assets of a new seed, and a warm-up run first. Each round ran 0.3.1, then the new build without a fault, with a killed and with a paused node.
+Only the new build's run without a fault had idle waits, of at most 70 s. Cells are the p50, p90 and p99 of wait / limit for seeds 1; 2; 3. Large is above 4 MB. A p99 of 70 to 125 commands is the worst or the second worst.
+
+| | 0.3.1 | now |
+|---|---|---|
+| small edit | 1.05, 1.69, 3.01; 0.94, 1.28, 1.95; 1.02, 1.35, 2.77 | 0.89, 1.14, 1.48; 0.82, 0.99, 1.17; 0.89, 1.16, 1.49 |
+| large edit | 1.03, 1.86, 3.44; 0.85, 1.51, 2.13; 0.96, 1.93, 6.47 | 0.79, 1.29, 2.55; 0.66, 1.14, 1.55; 0.81, 1.35, 1.61 |
+| first version | 1.34, 2.39, 4.71; 1.05, 1.29, 1.51; 1.33, 1.78, 3.11 | 0.94, 1.29, 1.71; 0.85, 1.00, 1.22; 0.91, 1.20, 1.55 |
+| small sync | 0.55, 1.19, 1.69; 0.41, 0.83, 1.15; 0.48, 0.98, 1.90 | 0.49, 0.83, 1.72; 0.36, 0.59, 0.77; 0.44, 0.90, 1.45 |
+| large sync | 0.67, 1.20, 3.04; 0.55, 0.86, 1.35; 0.59, 1.28, 1.98 | 0.83, 1.60, 3.09; 0.62, 0.83, 1.10; 0.74, 1.34, 2.90 |
+| nodes' CPU ms/MB: during; after the load | 29.8; 26.9; 26.9, without the later work | 11.8 + 5.8; 10.8 + 5.8; 10.7 + 7.0 |
+| stored kB/MB | 71.0; 81.8; 86.7 | 72.6; 79.6; 89.1 |
+
+- **Large syncs are slower than in 0.3.1 at the median, by 13 to 25%, for every seed.** The likely cause is the second write of each file, into the content cache; it was not isolated.
+- The work after the load is a third of the CPU time: the deferred rebuilds, recompression and the scrub. It was not split, and in the third run it had not ended after 70 s. The deferred pass starts after 600 s of load, so these waits lack its effect.
+- The slowest saves are still those of the PNG, at 310 to 390 ms; see [time slices](../decisions/time-slices.md#what-decides-the-p99-now).
+- The host delayed the virtual CPUs four times as long in rounds 1 and 3 of the new build as in round 2, whose figures are the best.
+- Not measured: twice the load, the default duration, and the later commits, among them the workspace's new `sync`.
