@@ -2,6 +2,7 @@
 
 from random import Random
 
+from backup.test_known_issues import expect_failure, open_setup
 from cluster import compute_hash, wait_until
 from operations import MIB, create_user, get_reference, open_dev, run_cli, stage_contents
 
@@ -38,19 +39,23 @@ async def test_retry_under_a_full_storage_key_is_accepted_at_a_site_that_lacks_i
         assert (await stage_content(second, 4))["failure"]["error"] == "too_large"
 
 
+async def lose_only_content(cluster):
+    await cluster.wait_until_converged()
+    cluster.kill_nodes(cluster.nodes)
+    for node in cluster.nodes:
+        for path in node.data_directory.glob("content*"):
+            path.unlink()
+    cluster.restart_nodes(cluster.nodes)
+    await cluster.wait_until_ready()
+    await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=1))
+
+
 async def test_content_that_no_site_has_is_a_final_error_and_its_path_is_reported():
     async with open_dev(sites=2) as cluster:
         admin = cluster.nodes[0].client
         version = await admin.save_file("game/lost", b"content")
         monitor = await create_user(admin, read=["other"])
-        await cluster.wait_until_converged()
-        cluster.kill_nodes(cluster.nodes)
-        for node in cluster.nodes:
-            for path in node.data_directory.glob("content*"):
-                path.unlink()
-        cluster.restart_nodes(cluster.nodes)
-        await cluster.wait_until_ready()
-        await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=1))
+        await lose_only_content(cluster)
 
         (await admin.read_file("game/lost")).check_error(410, "content_lost")
         output = cluster.directory / "output"
@@ -67,3 +72,14 @@ async def test_content_that_no_site_has_is_a_final_error_and_its_path_is_reporte
         await admin.save_file("game/lost", b"content", [version])
         await admin.check_version(version)
         await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=0))
+
+
+@expect_failure("a workspace asks for lost contents only after a damaged restore")
+async def test_rm_keeps_the_last_copy_of_a_lost_content(tmp_path):
+    async with open_setup(sites=2) as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/lost", b"content")
+        await run_cli(admin, "clone", "game", tmp_path)
+        await lose_only_content(cluster)
+        await run_cli(admin, "rm", "lost", cwd=tmp_path)
+    assert b"content" in [path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()]

@@ -179,7 +179,7 @@ fn list_losses(reply: &ClusterReply) -> Vec<String> {
     let Some(count @ 1u64..) = counts.max() else { return Vec::new() };
     let paths = sites.iter().flatten().flat_map(|status| &status.lost_paths);
     let summary = format!(
-        "no site has {}; save those bytes again from a workspace or from `deltastore backup get`, \
+        "no site has {}; save those bytes again with `deltastore put --parent`, from a working file or from `deltastore backup get`, \
          or purge them. `deltastore verify` with an admin token lists all their versions",
         format_count(count as usize, "content")
     );

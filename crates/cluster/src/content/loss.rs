@@ -50,7 +50,7 @@ impl Request for SelectAbsent {
 pub(super) fn create_loss_error(name: ContentName) -> Error {
     ErrorCode::ContentLost.with_message(format!(
         "the content hash={} is lost at every site; use another version, or save these bytes again \
-         from a workspace or from `deltastore backup get`",
+         with `deltastore put --parent`, from a working file or from `deltastore backup get`",
         name.content.hash
     ))
 }
