@@ -154,6 +154,9 @@ def test_pending_save_of_the_release_is_repeated_without_a_duplicate(release, cu
     assert (tmp_path / "ann/edited").read_text() == "edited"
 
 
+@pytest.mark.skipif(
+    RELEASE_VERSION != "0.3.1", reason="a merge of 0.3.0 leaves both heads, as in 0.3.1"
+)
 def test_marked_merge_of_the_release_can_be_decided(release, current, tmp_path):
     save_texts(release, tmp_path, create_text())
     (tmp_path / "ann/a").write_text(create_text(line_5="ann", line_50="other"))

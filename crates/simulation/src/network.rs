@@ -87,6 +87,8 @@ type Rule = dyn Fn(&Envelope) -> bool + Send + Sync;
 pub(crate) struct Links {
     pub faults: NetworkFaults,
     pub wan_delay_ms: usize,
+    /// Otherwise a message takes up to half as long again.
+    pub is_wan_delay_fixed: bool,
     /// Replaces `MESSAGE_BYTES_MAX`.
     message_bytes_max: Option<usize>,
     /// The rate at which each node sends to other sites, if it is limited.
@@ -193,13 +195,14 @@ impl World {
 
     /// Waits while the message travels, and returns whether it arrives.
     async fn transmit_message(&self, envelope: Envelope<'_>) -> bool {
-        let (faults, wan_delay_ms) = {
+        let (faults, wan_delay_ms, is_fixed) = {
             let links = self.links.lock();
-            (links.faults, links.wan_delay_ms)
+            (links.faults, links.wan_delay_ms, links.is_wan_delay_fixed)
         };
         let is_remote = envelope.sender.site != envelope.receiver.site;
         sleep_unless_zero(match () {
             _ if draw_bool(faults.stall) => draw_ms(20..3500),
+            _ if is_remote && is_fixed => Duration::from_millis(wan_delay_ms as u64),
             _ if is_remote => draw_ms(wan_delay_ms..wan_delay_ms * 3 / 2 + 1),
             _ => draw_ms(0..2),
         })

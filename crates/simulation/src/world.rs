@@ -224,6 +224,12 @@ impl World {
         self.links.lock().wan_delay_ms = delay_ms;
     }
 
+    /// Like `set_wan_delay_ms` without jitter, so that a duration counts round trips.
+    pub fn fix_wan_delay_ms(&self, delay_ms: usize) {
+        self.set_wan_delay_ms(delay_ms);
+        self.links.lock().is_wan_delay_fixed = true;
+    }
+
     pub fn get_machine(&self, name: &str) -> Arc<Machine> {
         self.machines.lock()[name].clone()
     }

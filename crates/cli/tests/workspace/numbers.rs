@@ -228,10 +228,15 @@ fn save_many_changes(user: &User) -> String {
 
 #[test]
 fn a_save_names_the_latest_change_of_a_directory_that_was_synced_after_many() {
-    let (cluster, ann, bob) = start_pair(&[]);
+    let cluster = DevCluster::start(3, 1);
+    let [ann, bob] = [(); 2].map(|()| User::create_clone(&cluster, "a"));
     save_many_changes(&ann);
     wait_for_numbers(&bob);
     bob.run_json(&["sync", "art"], 0);
+    // A change with a number needs no naming, so Ann's must follow one that gets none.
+    cluster.kill_node("c1");
+    save_unnumbered_change(&cluster);
+    ann.run_json(&["sync"], 0);
     ann.write_file("art/texture", "1");
     let report = ann.run_json(&["save", "-m", "texture"], 0);
     bob.run_json(&["sync", "art"], 0);
@@ -242,7 +247,7 @@ fn a_save_names_the_latest_change_of_a_directory_that_was_synced_after_many() {
         true
     };
     let proxy =
-        Proxy::start_with_filter(&cluster.get_urls("b"), |_| Verdict::Forward, record_chunk);
+        Proxy::start_with_filter(&cluster.get_urls("a"), |_| Verdict::Forward, record_chunk);
     bob.use_proxy(&proxy).save_file("art/scene", "2", 0);
     let traffic = traffic.lock().unwrap();
     let header = traffic.lines().find(|line| line.starts_with("deltastore-predecessors:")).unwrap();

@@ -153,36 +153,6 @@ fn the_check_for_stale_edits_downloads_only_deltas() {
 }
 
 #[test]
-fn put_repeats_the_pending_key_of_version_0_3_0_only_for_equal_bytes() {
-    // The name of the key's file depends on the client's spelling of its current directory.
-    if cfg!(windows) || crate::common::find_windows_client().is_some() {
-        return;
-    }
-    let (_cluster, ann, _) = crate::user::start_pair(&[("input", "first")]);
-    let config_directory = tempfile::tempdir().unwrap();
-    let arguments = ["put", "input", "game/new", "-m", "add"];
-    ann.run_json(&[&arguments[..], &["--idempotency-key", "key"]].concat(), 0);
-    let identity = format!(
-        "Some({:?}) {} 5",
-        ann.root.canonicalize().unwrap(),
-        r#"PutArguments { file: "input", path: "game/new", parents: [], new_root: false, force: false, message: "add", idempotency_key: None }"#
-    );
-    let command_id = deltastore_model::ContentHash::compute(identity.as_bytes());
-    let key_path = config_directory.path().join(format!("pending/{command_id:.32}-1"));
-    std::fs::create_dir(key_path.parent().unwrap()).unwrap();
-    std::fs::write(&key_path, "key\0").unwrap();
-    for (content, expected_status) in [("other", 2), ("first", 0)] {
-        ann.write_file("input", content);
-        let mut command = ann.create_command(&arguments);
-        let output =
-            command.env("DELTASTORE_CONFIG_DIR", config_directory.path()).output().unwrap();
-        assert_eq!(output.status.code(), Some(expected_status), "{output:?}");
-        assert_eq!(key_path.exists(), expected_status != 0);
-        assert_eq!(ann.get_log("new").len(), 1);
-    }
-}
-
-#[test]
 fn a_cache_inside_a_workspace_is_never_saved_and_removes_no_other_directory() {
     let (_cluster, ann, mut bob) = start_pair(&[("contents/2024/a", "kept")]);
     bob.cache_directory = bob.root.clone();

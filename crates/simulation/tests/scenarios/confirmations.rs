@@ -204,6 +204,8 @@ async fn save_deferred_edit(world: &World) {
     let edit = Edit::save_base(world, &["a", "b", "c"]).await;
     // The counters then start at 0.
     restart_nodes(world, &["b", "c"]).await;
+    // A save repeats its steps until site a has noticed the restarts, and a repetition rebuilds.
+    sleep_ms(3000).await;
     edit.save(world).await;
     sleep_ms(500).await;
     assert_eq!(list_rebuild_counts(world, ["b1", "c1"]), [(1, 0); 2]);

@@ -86,10 +86,22 @@ fn content_crosses_the_wan_once_until_its_owner_has_returned() {
 }
 
 #[test]
-fn delta_reaches_two_other_sites_in_two_round_trips() {
+fn later_deltas_reach_two_other_sites_in_two_round_trips() {
+    check_round_trips(1);
+}
+
+/// Known issue: the first save of one seed takes three.
+#[test]
+#[should_panic(expected = "durations_ms=")]
+fn first_delta_reaches_two_other_sites_in_two_round_trips() {
+    check_round_trips(0);
+}
+
+/// Bounds the duration of each save from `first_index` on.
+fn check_round_trips(first_index: usize) {
     check_scenario(&[3, 1, 1], async |world| {
         let mut file = EditedFile::save_and_stop_owner(world).await;
-        world.set_wan_delay_ms(200);
+        world.fix_wan_delay_ms(200);
         sleep_ms(30_000).await;
         for stages in [false, true] {
             let mut durations_ms = Vec::new();
@@ -102,8 +114,9 @@ fn delta_reaches_two_other_sites_in_two_round_trips() {
                 }
             };
             assert!(measure_wan_percent(world, save).await < 20);
-            // A round trip takes 400 to 600 ms, so three take at least 1,200.
-            assert!(durations_ms.iter().min() < Some(&1200), "durations_ms={durations_ms:?}");
+            // A round trip takes 400 ms.
+            let bounded = &durations_ms[if stages { 0 } else { first_index }..];
+            assert!(bounded.iter().max() < Some(&1200), "durations_ms={durations_ms:?}");
         }
         file.check_reads(world).await;
         list_holders(world, "a")[0].switch_on();

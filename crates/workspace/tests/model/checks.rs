@@ -280,6 +280,12 @@ impl Model {
     /// that an earlier change has moved or merged already, which may have to be stored as a copy.
     pub fn check_file_ids(&self) {
         let (store, mut ended_ids) = (self.store.borrow(), BTreeSet::new());
+        let mut identities = BTreeMap::new();
+        for Version { path, file_id, .. } in store.changes.iter().flatten().filter(|v| !v.deleted) {
+            let identity = IDENTITIES.into_iter().find(|name| path.get_folded().ends_with(name));
+            let first = *identities.entry(*file_id).or_insert(identity);
+            assert_eq!(identity, first, "path={path:?} has the id of another file");
+        }
         for versions in &store.changes[PREFIXES.len()..] {
             for Version { path, copied_from, .. } in
                 versions.iter().filter(|v| v.size > 0 && v.file_id == v.id.into())
