@@ -57,3 +57,8 @@ An agent costs 6 KB with a shared token, half of it the layout, and 16 KB with i
 - Contents of up to 64 KiB are no bases, since they are in packs.
 - Replies in progress have no common limit of memory; each holds a few MiB, mostly shared.
 - A hit is faster than a miss, which tells a reader that someone has fetched those bytes.
+
+## A delayed body
+
+A second reader found that `/v1/read` took the caller's scope before it read the body. A client that delayed its body got cached contents after their purge or denial; a test reproduced that.
+The proxy now asks again after the body. It still asks before, so that only a valid token takes memory. That costs a batch one more WAN round trip, and the figures above predate it.

@@ -154,9 +154,6 @@ def test_pending_save_of_the_release_is_repeated_without_a_duplicate(release, cu
     assert (tmp_path / "ann/edited").read_text() == "edited"
 
 
-@pytest.mark.skipif(
-    RELEASE_VERSION != "0.3.1", reason="a merge of 0.3.0 leaves both heads, as in 0.3.1"
-)
 def test_marked_merge_of_the_release_can_be_decided(release, current, tmp_path):
     save_texts(release, tmp_path, create_text())
     (tmp_path / "ann/a").write_text(create_text(line_5="ann", line_50="other"))
@@ -168,4 +165,7 @@ def test_marked_merge_of_the_release_can_be_decided(release, current, tmp_path):
     current.start_nodes()
     assert current.run_command("save", "-m", "markers", cwd="bob", status=3)["overlapping"] == ["a"]
     (tmp_path / "bob/a").write_text(create_text(line_5="both", line_50="other"))
-    assert current.run_command("save", "-m", "merge", cwd="bob")["conflicts"] == []
+    # A state of 0.3.0 does not show that the decision is complete, so both heads stay, as in 0.3.1.
+    conflict_count = int(RELEASE_VERSION == "0.3.0")
+    report = current.run_command("save", "-m", "merge", cwd="bob", status=3 * conflict_count)
+    assert len(report["conflicts"]) == conflict_count

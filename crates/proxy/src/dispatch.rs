@@ -101,9 +101,12 @@ impl Proxy {
     }
 
     async fn read_batch(self: Arc<Self>, head: &Parts, mut body: RequestBody) -> Result<Response> {
-        let caller = self.site.authorize_caller(&head.headers).await?;
+        // Only a valid token may take memory for a body.
+        self.site.authorize_caller(&head.headers).await?;
         let mut permit = self.admission.create_permit(head.headers.get(AUTHORIZATION));
         let body = body.read_all(BATCH_JSON_BYTES_MAX, JSON_MEMORY_FACTOR, &mut permit).await?;
+        // A client can delay its body until after a purge or a denial.
+        let caller = self.site.authorize_caller(&head.headers).await?;
         let request = serde_json::from_slice::<ReadRequest>(&body).ok();
         let mut response =
             match request.filter(|request| request.entries.len() <= BATCH_ENTRY_COUNT_MAX) {

@@ -246,6 +246,29 @@ async def test_a_purge_is_refused_at_once_and_erased_by_the_next_sweep(tmp_path)
             await proxy.route_client(admin).check_version(versions["other"])
 
 
+async def test_a_read_whose_body_follows_a_purge_is_refused(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("delayed/key", b"secret")
+        body = json.dumps({"entries": [{"path": version["path"], "id": version["id"]}]}).encode()
+        async with open_proxy(admin, tmp_path / "proxy") as proxy:
+
+            async def read_after(step):
+                async def send_body():
+                    yield body[:1]
+                    await step
+                    yield body[1:]
+
+                headers = {"Authorization": f"Bearer {admin.token}"}
+                url = f"{proxy.client.url}/v1/read"
+                async with admin.session.post(url, data=send_body(), headers=headers) as reply:
+                    return await reply.read()
+
+            assert b"secret" in await read_after(asyncio.sleep(0))
+            reply = await read_after(run_cli(admin, "purge", "delayed/key", "--yes"))
+            assert b"purged" in reply and b"secret" not in reply
+
+
 async def test_killed_and_paused_nodes_cost_only_time(fresh_cluster, tmp_path):
     site = fresh_cluster.sites[0]
     trees = [(await save_files(site[0].client, f"nodes{index}"))[0] for index in range(4)]

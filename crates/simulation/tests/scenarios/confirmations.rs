@@ -204,7 +204,7 @@ async fn save_deferred_edit(world: &World) {
     let edit = Edit::save_base(world, &["a", "b", "c"]).await;
     // The counters then start at 0.
     restart_nodes(world, &["b", "c"]).await;
-    // A save repeats its steps until site a has noticed the restarts, and a repetition rebuilds.
+    // Right after the restarts, the content can reach those sites by a second route, which rebuilds.
     sleep_ms(3000).await;
     edit.save(world).await;
     sleep_ms(500).await;

@@ -115,6 +115,7 @@ fn check_round_trips(first_index: usize) {
             };
             assert!(measure_wan_percent(world, save).await < 20);
             // A round trip takes 400 ms.
+            assert!(durations_ms[0] < 1600, "the first save took over three round trips");
             let bounded = &durations_ms[if stages { 0 } else { first_index }..];
             assert!(bounded.iter().max() < Some(&1200), "durations_ms={durations_ms:?}");
         }
