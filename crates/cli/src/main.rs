@@ -14,6 +14,7 @@ mod mount;
 mod operator;
 mod output;
 mod proxy;
+mod trace;
 mod workspace;
 
 use std::process::ExitCode;
@@ -65,7 +66,10 @@ enum Command {
 
 fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitStatus> {
     match command {
-        Command::Workspace(command) => workspace::run_command(command, context),
+        Command::Workspace(command) => {
+            let _phase = trace::start_trace();
+            workspace::run_command(command, context)
+        }
         Command::History(command) => history::run_command(command, context),
         #[cfg(target_os = "linux")]
         Command::Mount(arguments) => mount::run_mount(arguments, context),

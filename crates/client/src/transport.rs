@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use deltastore_model::api::{ErrorReply, header};
 use deltastore_model::{ErrorCode, Name};
-use deltastore_scheduler::JobContext;
+use deltastore_scheduler::{JobContext, Phase};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
@@ -132,6 +132,7 @@ pub(crate) struct Response {
     /// A node may send the head of a reply before it does the work for the body.
     idle_timeout: Duration,
     connections: Arc<Connections>,
+    _phase: Option<Phase>,
 }
 
 impl Response {
@@ -341,8 +342,12 @@ impl Transport {
         if let Some(ids) = self.forks.format_header() {
             builder = builder.header(header::FORK, ids);
         }
-        if let total_size @ 1.. = JobContext::get_current().get_size() {
+        let context = JobContext::get_current();
+        if let total_size @ 1.. = context.get_size() {
             builder = builder.header(header::TOTAL_SIZE, total_size);
+        }
+        if let Some(trace_id) = context.trace_id {
+            builder = builder.header(header::TRACE, trace_id.get());
         }
         for (name, value) in &request.headers {
             builder = builder.header(*name, value);
@@ -369,6 +374,7 @@ impl Transport {
         has_unknown_work: bool,
     ) -> Result<(HeaderMap, Response)> {
         let (parts, body) = message.into_parts();
+        let phase = Phase::start("request", || format!("{} {}", parts.method, parts.uri.path()));
         let has_timed_out = self.connections.has_timed_out.load(Ordering::Relaxed);
         let unknown_bytes = if has_timed_out && has_unknown_work { UNKNOWN_WORK_BYTES } else { 0 };
         let (deadline, body) =
@@ -418,6 +424,7 @@ impl Transport {
             endpoint: endpoint.clone(),
             idle_timeout: compute_timeout(unknown_bytes),
             connections: self.connections.clone(),
+            _phase: phase,
         };
         Ok((head.headers, response))
     }

@@ -70,6 +70,8 @@ pub mod header {
     pub const UPLOAD_LENGTH: &str = "deltastore-upload-length";
     /// The content bytes of all files of the save or download that a request is a part of.
     pub const TOTAL_SIZE: &str = "deltastore-total-size";
+    /// A positive number under which the nodes log the phases of the request.
+    pub const TRACE: &str = "deltastore-trace";
     /// In a reply the cluster's [`ForkId`](crate::ForkId), and in a request all that the client knows.
     pub const FORK: &str = "deltastore-fork";
     /// In a reply: the comma-separated nodes of the site that do not answer the replying node.

@@ -4,12 +4,15 @@
 //! syncs, and is alike for all requests, so a deadline counts only the second part: the *work time*.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+
+use crate::trace::get_process_trace_id;
 
 /// A step is due no sooner than its request's work time divided by this. Otherwise a large request
 /// that is late would precede every small one, and make them all late.
@@ -75,6 +78,7 @@ pub struct PortableContext {
     user: UserKey,
     size: u64,
     remaining_us: u32,
+    trace_id: Option<NonZeroU64>,
 }
 
 #[derive(Debug)]
@@ -91,13 +95,16 @@ struct Schedule {
 pub struct JobContext {
     pub class: JobClass,
     pub user: UserKey,
+    /// Names the command in the log of its [phases](crate::Phase).
+    pub trace_id: Option<NonZeroU64>,
     schedule: Arc<Mutex<Schedule>>,
 }
 
 impl JobContext {
     /// Starts a job of size 0 now; see `raise_size`.
     pub fn new(class: JobClass, user: UserKey) -> Self {
-        Self::from(PortableContext { class, user, size: 0, remaining_us: 0 })
+        let trace_id = get_process_trace_id();
+        Self::from(PortableContext { class, user, size: 0, remaining_us: 0, trace_id })
     }
 
     /// Starts a job that runs for no user.
@@ -180,16 +187,18 @@ impl JobContext {
         let schedule = self.schedule.lock();
         let remaining_time = schedule.deadline.saturating_duration_since(Instant::now());
         let remaining_us = remaining_time.min(WORK_TIME_MAX).as_micros() as u32;
-        PortableContext { class: self.class, user: self.user, size: schedule.size, remaining_us }
+        let Self { class, user, trace_id, .. } = *self;
+        PortableContext { class, user, size: schedule.size, remaining_us, trace_id }
     }
 }
 
 impl From<PortableContext> for JobContext {
-    fn from(PortableContext { class, user, size, remaining_us }: PortableContext) -> Self {
+    fn from(context: PortableContext) -> Self {
+        let PortableContext { class, user, size, remaining_us, trace_id } = context;
         let now = Instant::now();
         let deadline = now + Duration::from_micros(remaining_us.into());
         let schedule = Schedule { size, deadline, last_step_deadline: now };
-        Self { class, user, schedule: Arc::new(schedule.into()) }
+        Self { class, user, trace_id, schedule: Arc::new(schedule.into()) }
     }
 }
 

@@ -6,6 +6,7 @@ mod context;
 mod loops;
 mod pool;
 mod time_slice;
+mod trace;
 
 pub use context::{JobClass, JobContext, PortableContext, UserKey};
 pub use loops::{
@@ -13,3 +14,4 @@ pub use loops::{
     map_small_in_order, run_both, run_serially,
 };
 pub use time_slice::shorten_time_slice;
+pub use trace::{Phase, trace_process};

@@ -46,6 +46,8 @@ fn list_parameters(route: &Route, generator: &mut SchemaGenerator) -> Vec<Value>
     if matches!(route.handler, Handler::Authenticated(Access::Read | Access::Save, _)) {
         let schema = json!({"type": "integer", "minimum": 0});
         parameters.push(describe("Deltastore-Total-Size", "header", false, &schema));
+        let schema = json!({"type": "integer", "minimum": 1});
+        parameters.push(describe("Deltastore-Trace", "header", false, &schema));
     }
     parameters
 }

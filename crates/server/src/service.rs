@@ -1,13 +1,14 @@
 //! The state that requests share, and the steps that every request takes.
 
 use std::borrow::Cow;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltastore_cluster::Node;
 use deltastore_model::api::header;
 use deltastore_model::{ErrorCode, FilePath, Name, Result};
-use deltastore_scheduler::{JobClass, JobContext, UserKey};
+use deltastore_scheduler::{JobClass, JobContext, Phase, UserKey};
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, EXPECT};
 use hyper::http::request::Parts;
@@ -147,17 +148,25 @@ fn find_bearer_token(headers: &HeaderMap) -> Result<&[u8]> {
     }
 }
 
+fn parse_number_header<T: FromStr>(
+    headers: &HeaderMap,
+    name: &str,
+    expected: &str,
+) -> Result<Option<T>> {
+    let parse_text = |text: Cow<str>| {
+        let message = format!("header {name}={text:.50} is not {expected}");
+        text.parse().map_err(|_| create_request_error(message))
+    };
+    headers.get(name).map(|value| parse_text(String::from_utf8_lossy(value.as_bytes()))).transpose()
+}
+
 /// The work on each content raises the size, if the client has stated none or too little.
 fn create_context(access: Access, user: &str, headers: &HeaderMap) -> Result<JobContext> {
     let class = if access == Access::Save { JobClass::Save } else { JobClass::Read };
-    let context = JobContext::new(class, UserKey::new(user));
-    if let Some(value) = headers.get(header::TOTAL_SIZE) {
-        let text = String::from_utf8_lossy(value.as_bytes());
-        context.raise_size(text.parse().map_err(|_| {
-            let name = header::TOTAL_SIZE;
-            create_request_error(format!("header {name}={text:.50} is not a number of bytes"))
-        })?);
-    }
+    let mut context = JobContext::new(class, UserKey::new(user));
+    let size = parse_number_header(headers, header::TOTAL_SIZE, "a number of bytes")?;
+    context.raise_size(size.unwrap_or(0));
+    context.trace_id = parse_number_header(headers, header::TRACE, "a positive number")?;
     Ok(context)
 }
 
@@ -250,6 +259,7 @@ impl Service {
             return Err(create_request_error(message).into());
         }
         let context = create_context(access, token.get_user(), &parts.headers)?;
+        let _phase = context.clone().run_sync(|| Phase::start("handle", || route.operation));
         let mut permit = self.admit_request(access, &token).await?;
         let rules = self.revocations.access.get_state();
         let principal = rules.apply_rules(&token);

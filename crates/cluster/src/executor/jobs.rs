@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use deltastore_runtime::Host;
 use deltastore_runtime::progress::ProgressRelay;
-use deltastore_scheduler::{JobClass, JobContext};
+use deltastore_scheduler::{JobClass, JobContext, Phase};
 use derive_new::new;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -142,6 +142,7 @@ impl Executor {
         is_short: bool,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
+        let _phase = Phase::start("job", || std::any::type_name_of_val(&job));
         if is_short {
             return job(target);
         }
@@ -167,7 +168,9 @@ impl Executor {
     ) -> T {
         let context = JobContext::get_current();
         context.raise_size(size);
+        let phase = Phase::start("queue", || size);
         let permit = self.job_queues.acquire_permit(context, size).await;
+        drop(phase);
         // A job outlives a cancelled request, so it holds the permit itself.
         let run = move |target: &C| run_with_permit(permit, || job(target));
         self.run_job(target, self.is_short_content(size), run).await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_runtime::RequestHandler;
-use deltastore_scheduler::JobContext;
+use deltastore_scheduler::{JobContext, Phase};
 use futures::future::BoxFuture;
 
 use super::Node;
@@ -171,10 +171,10 @@ fn serve_request<R: Request>(
     context: JobContext,
 ) -> Outcome<BoxFuture<'static, Bytes>> {
     let (request, handler) = (decode_value::<R>(body)?, handler.clone());
-    Ok(Box::pin(
-        context
-            .run_async(async move { encode_value(&request.serve(&handler, &view).await).into() }),
-    ))
+    Ok(Box::pin(context.run_async(async move {
+        let _phase = Phase::start("serve", std::any::type_name::<R>);
+        encode_value(&request.serve(&handler, &view).await).into()
+    })))
 }
 
 impl RequestHandler for Node {

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use deltastore_model::{Layout, Name};
 use deltastore_runtime::progress::{ProgressRelay, observe_progress, run_until_stalled};
 use deltastore_runtime::{Network, NetworkError, PeerAddress};
-use deltastore_scheduler::{JobClass, JobContext, PortableContext};
+use deltastore_scheduler::{JobClass, JobContext, Phase, PortableContext};
 use derive_new::new;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -243,8 +243,11 @@ impl Rpc {
         // The timeout of a call to this node also cancels the handler, so it is longer.
         let base_timeout = if peer.is_self { REQUEST_TIMEOUT } else { CALL_TIMEOUT };
         let timeout = base_timeout + compute_transfer_timeout(request.get_work_bytes());
+        let kind = if peer.is_remote { "wan_call" } else { "call" };
+        let phase = Phase::start(kind, || format!("{} {}", std::any::type_name::<R>(), peer.name));
         if peer.is_self {
             return Box::pin(async move {
+                let _phase = phase;
                 let current = rpc.get_view();
                 if R::IS_EPOCH_BOUND && current.get_epoch() != view.get_epoch() {
                     return Err(Failure::NewerLayout(current.layout.clone()));
@@ -256,6 +259,7 @@ impl Rpc {
             });
         }
         Box::pin(async move {
+            let _phase = phase;
             if peer.get_health() == Health::Down {
                 rpc.start_probe(&peer);
                 return Err(Failure::NotSent(format!("node={} is unreachable", peer.name)));

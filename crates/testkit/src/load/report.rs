@@ -67,7 +67,7 @@ pub struct Sample {
 
 impl Sample {
     /// Returns the design's limit for this operation.
-    fn compute_limit_s(&self, options: &ClusterOptions) -> f64 {
+    pub fn compute_limit_s(&self, options: &ClusterOptions) -> f64 {
         let compute_transfer_s = |mbit_s: Option<f64>| {
             mbit_s.map_or(0.0, |mbit_s| self.changed_bytes as f64 / (mbit_s * 125e3))
         };

@@ -90,6 +90,8 @@ pub enum Scenario {
     ManyFiles(many_files::Arguments),
     /// Mount a very large tree, and read small files and a large one, cold and again
     Mount(mount::Arguments),
+    /// Many mounts of that tree each list a tenth of it, and read 1%
+    MountFarm(mount::farm::Arguments),
     /// A node is killed and removed as dead under load from the client library
     DeadNode(StudioArguments),
     /// The spread of content over the nodes of each site, before and after `site rebalance`
@@ -132,6 +134,7 @@ impl Bench {
             }
             Scenario::Run(arguments) => workload_run::run_workload(self, arguments).await,
             Scenario::Mount(arguments) => mount::run_mount(self, arguments).await,
+            Scenario::MountFarm(arguments) => mount::farm::run_farm(self, arguments).await,
             Scenario::Numbers(arguments) => peers::run_numbers(self, arguments).await,
             Scenario::EndToEnd(arguments) => end_to_end::run_end_to_end(self, arguments).await,
             Scenario::Status { files } => peers::run_status(self, files).await,

@@ -1,5 +1,7 @@
 //! `deltastore mount` of a very large tree: the first read, and small and large files cold and again.
 
+pub mod farm;
+
 use std::fs::{self, File};
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -56,10 +58,11 @@ pub struct Arguments {
 }
 
 /// Each directory has up to 8 subdirectories, and the deepest have 20 files.
-fn create_tiny_name(index: usize) -> String {
+fn create_tiny_file(index: usize) -> (String, Vec<u8>) {
     let directory_index = index / 20;
     let [a, b, c, d, e] = [4, 3, 2, 1, 0].map(|level| directory_index >> (3 * level) & 7);
-    format!("t{:02}/a{a}/b{b}/c{c}/d{d}/e{e}/{:02}.txt", directory_index >> 15, index % 20)
+    let directory = format!("t{:02}/a{a}/b{b}/c{c}/d{d}/e{e}", directory_index >> 15);
+    (format!("{directory}/{:02}.txt", index % 20), index.to_string().into_bytes())
 }
 
 fn create_content(seed: u64, size: usize) -> Vec<u8> {
@@ -171,8 +174,7 @@ pub async fn run_mount(bench: &mut Bench, arguments: Arguments) -> Result<()> {
     let options = ClusterOptions { kept_directory: arguments.keep, ..bench.options.clone() };
     let (cluster, seed) = (Cluster::open(&options).await?, bench.seed);
     let (target, local) = (&cluster.target, Workspace::new(&cluster.target, 0)?);
-    let create_tiny = |index| (create_tiny_name(index), index.to_string().into_bytes());
-    save_files(target, (arguments.files, BATCH_ENTRY_COUNT_MAX), create_tiny).await?;
+    save_files(target, (arguments.files, BATCH_ENTRY_COUNT_MAX), create_tiny_file).await?;
     let per_directory = arguments.small_files_per_directory;
     let create_small = move |index: usize| {
         let mut rng = fastrand::Rng::with_seed(seed << 32 | index as u64);
@@ -199,7 +201,7 @@ pub async fn run_mount(bench: &mut Bench, arguments: Arguments) -> Result<()> {
             bench.results.add_goal(format!("run {run_index}: {name}"), value, goal)
         };
         let (tiny_file, start) =
-            ([create_tiny(fastrand::usize(..arguments.files))], Instant::now());
+            ([create_tiny_file(fastrand::usize(..arguments.files))], Instant::now());
         let mount = Mount::start(target, arguments.passthrough).await?;
         let (root, local_root) = (mount.workspace.get_path(""), local.get_path(""));
         time_small_reads(&root, &tiny_file)?;

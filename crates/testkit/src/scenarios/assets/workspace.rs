@@ -58,10 +58,14 @@ impl Workspace {
 
     /// Returns the duration of the whole process, which must succeed.
     pub async fn run_command(&self, arguments: &[&str]) -> Result<Duration> {
+        let start_time = Instant::now();
+        self.run_for_stderr(arguments).await.map(|_| start_time.elapsed())
+    }
+
+    pub async fn run_for_stderr(&self, arguments: &[&str]) -> Result<String> {
         let mut command = Command::new(&self.binary);
         command.args(arguments).envs(self.environment.iter().cloned());
         command.current_dir(self.get_path("")).stdin(Stdio::null()).kill_on_drop(true);
-        let start_time = Instant::now();
         let output = command.output().await?;
         let stderr = String::from_utf8_lossy(&output.stderr);
         ensure!(
@@ -69,7 +73,7 @@ impl Workspace {
             "arguments={arguments:?} failed with {}: {stderr}",
             output.status
         );
-        Ok(start_time.elapsed())
+        Ok(stderr.into_owned())
     }
 
     /// Replaces the file `name` with `content`, synced as an editor would leave it.

@@ -9,7 +9,7 @@ use deltastore_model::{ChangeId, FilePath};
 use fastrand::Rng;
 use tokio::time::Instant;
 
-use super::context::{Actor, Context, Volume, create_wrong_answer};
+use super::context::{Actor, Context, Timing, Volume, create_wrong_answer};
 use super::lineage::Lineage;
 use super::recording::apply_encoding;
 use crate::cluster::Failure;
@@ -44,9 +44,21 @@ pub struct Artist {
     bisector: (Workspace, Tree),
 }
 
-pub async fn run_command(workspace: &Workspace, arguments: &[&str]) -> Result<(), Failure> {
-    let result = workspace.run_command(arguments).await;
-    result.map(drop).map_err(|error| Failure::new(Failure::COMMAND_FAILED, format!("{error:#}")))
+/// Runs a command whose latency counts from `start_time`.
+pub async fn time_command(
+    workspace: &Workspace,
+    arguments: &[&str],
+    start_time: Instant,
+) -> (Timing, Result<(), Failure>) {
+    tokio::time::sleep_until(start_time).await;
+    let lag = start_time.elapsed();
+    let (stderr, result) = match workspace.run_for_stderr(arguments).await {
+        Ok(stderr) => (stderr, Ok(())),
+        Err(error) => {
+            (String::new(), Err(Failure::new(Failure::COMMAND_FAILED, format!("{error:#}"))))
+        }
+    };
+    (Timing { start_time, lag, latency: start_time.elapsed(), stderr }, result)
 }
 
 /// Runs a command, and records it.
@@ -56,8 +68,9 @@ async fn measure_command(
     workspace: &Workspace,
     arguments: &[&str],
 ) -> Result<(), Failure> {
-    let run = run_command(workspace, arguments);
-    context.measure((Actor::Workspaces, kind), start_time, volume, run).await
+    let (timing, result) = time_command(workspace, arguments, start_time).await;
+    context.record_operation((Actor::Workspaces, kind), timing, volume, result.clone().err());
+    result
 }
 
 /// Returns what a workspace with the tree `from` must receive to have the tree `to`.

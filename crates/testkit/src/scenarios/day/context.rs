@@ -14,8 +14,7 @@ use crate::cluster::{Failure, ReplayClient, Target, wait_until};
 use crate::load::{LoadReport, OperationKind, Sample};
 use crate::scenarios::REPLICATION_TIMEOUT;
 
-pub const SAMPLE_COLUMNS: &str =
-    "actor,kind,start_s,latency_ms,size,encoded_bytes,file_count,has_failed\n";
+pub const SAMPLE_COLUMNS: &str = "actor,kind,start_s,latency_ms,size,encoded_bytes,file_count,has_failed,lag_ms,limit_ms,trace_id\n";
 
 /// Who performed an operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,6 +50,8 @@ pub struct Timing {
     pub start_time: Instant,
     pub lag: Duration,
     pub latency: Duration,
+    /// That of a command. With `DELTASTORE_TRACE`, it has the phases.
+    pub stderr: String,
 }
 
 pub struct Recorder {
@@ -63,6 +64,23 @@ pub struct Recorder {
     pub saved_versions: Mutex<Vec<(u64, bool)>>,
     /// A row for each operation, with the columns of `SAMPLE_COLUMNS`.
     pub sample_rows: Option<Mutex<String>>,
+    /// The logged phases of the commands in `sample_rows`.
+    pub phase_lines: Mutex<String>,
+}
+
+impl Recorder {
+    /// Keeps the phases in `stderr`, and returns their `trace_id`, or 0 if there is none.
+    fn record_phases(&self, stderr: &str) -> u64 {
+        let mut trace_id = 0;
+        for line in stderr.lines() {
+            let document = serde_json::from_str::<serde_json::Value>(line).unwrap_or_default();
+            if let Some(id) = document["trace_id"].as_u64() {
+                trace_id = id;
+                self.phase_lines.lock().extend([line, "\n"]);
+            }
+        }
+        trace_id
+    }
 }
 
 pub struct Context {
@@ -95,7 +113,8 @@ impl Context {
         tokio::time::sleep_until(start_time).await;
         let lag = start_time.elapsed();
         let result = operation.await;
-        let timing = Timing { start_time, lag, latency: start_time.elapsed() };
+        let timing =
+            Timing { start_time, lag, latency: start_time.elapsed(), stderr: String::new() };
         self.record_operation((actor, kind), timing, volume, result.as_ref().err().cloned());
         result
     }
@@ -103,7 +122,7 @@ impl Context {
     pub fn record_operation(
         &self,
         (actor, kind): (Actor, OperationKind),
-        Timing { start_time, lag, latency }: Timing,
+        Timing { start_time, lag, latency, stderr }: Timing,
         volume: Volume,
         failure: Option<Failure>,
     ) {
@@ -116,14 +135,6 @@ impl Context {
                 OperationKind::Read if volume.has_new_file => OperationKind::ReadNew,
                 kind => kind,
             };
-            if let Some(rows) = &recorder.sample_rows {
-                let Volume { size, encoded_bytes, file_count, .. } = volume;
-                let (start_s, latency_ms) = (elapsed.as_secs_f64(), latency.as_secs_f64() * 1e3);
-                *rows.lock() += &format!(
-                    "{actor:?},{kind:?},{start_s:.3},{latency_ms:.1},{size},{encoded_bytes},{file_count},{}\n",
-                    failure.is_some()
-                );
-            }
             let sample = Sample {
                 kind,
                 start: elapsed.saturating_sub(recorder.phase_duration * phase_index),
@@ -133,6 +144,17 @@ impl Context {
                 changed_bytes: volume.encoded_bytes,
                 failure,
             };
+            if let Some(rows) = &recorder.sample_rows {
+                let Volume { size, encoded_bytes, file_count, .. } = volume;
+                let (start_s, has_failed) = (elapsed.as_secs_f64(), sample.failure.is_some());
+                let [latency_ms, lag_ms] = [latency, lag].map(|time| time.as_secs_f64() * 1e3);
+                let limit_ms = sample.compute_limit_s(&self.target.options) * 1e3;
+                let trace_id = recorder.record_phases(&stderr);
+                *rows.lock() += &format!(
+                    "{actor:?},{kind:?},{start_s:.3},{latency_ms:.1},{size},{encoded_bytes},\
+                     {file_count},{has_failed},{lag_ms:.1},{limit_ms:.1},{trace_id}\n"
+                );
+            }
             let mut reports = recorder.reports.lock();
             reports
                 .entry((actor, phase_index))

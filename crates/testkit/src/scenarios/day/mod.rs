@@ -199,6 +199,7 @@ impl Day {
             phase_duration: Duration::from_secs(phase_s),
             reports: Default::default(),
             saved_versions: Default::default(),
+            phase_lines: Default::default(),
             sample_rows: arguments
                 .samples
                 .as_ref()
@@ -239,6 +240,9 @@ impl Day {
         let Self { arguments, recorder, .. } = self;
         if let Some((path, rows)) = arguments.samples.as_ref().zip(recorder.sample_rows.as_ref()) {
             std::fs::write(path, &*rows.lock())?;
+            if let phase_lines @ [_, ..] = recorder.phase_lines.lock().as_bytes() {
+                std::fs::write(path.with_extension("phases.jsonl"), phase_lines)?;
+            }
         }
         add_results(bench, recorder, arguments)?;
         for farm in farms {

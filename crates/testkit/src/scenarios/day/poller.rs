@@ -6,8 +6,8 @@ use anyhow::{Context as _, Result};
 use deltastore_model::ContentHash;
 use tokio::time::Instant;
 
-use super::artist::run_command;
-use super::context::{Actor, Context, Timing, Volume, create_wrong_answer};
+use super::artist::time_command;
+use super::context::{Actor, Context, Volume, create_wrong_answer};
 use crate::load::OperationKind;
 use crate::scenarios::assets::workspace::{Workspace, hash_file};
 
@@ -32,9 +32,7 @@ impl Poller {
         arguments: &[&str],
         start_time: Instant,
     ) {
-        let lag = start_time.elapsed();
-        let result = run_command(&self.workspace, arguments).await;
-        let timing = Timing { start_time, lag, latency: start_time.elapsed() };
+        let (timing, result) = time_command(&self.workspace, arguments, start_time).await;
         let (volume, failure) =
             match result.and_then(|()| self.check_files(context).map_err(create_wrong_answer)) {
                 Ok(volume) => (volume, None),
