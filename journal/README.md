@@ -128,6 +128,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The standard load: 0.3.1, the bug fixes and the scheduler](measurements/standard-load.md)
 - [A studio's day](measurements/studio-day.md)
 - [Audit of the changed tests](measurements/test-audit.md)
+- [Where the time goes at full size](measurements/where-the-time-goes.md)
 - [What the workspace model can see](measurements/workspace-model-mutations.md)
 - [Workspace speed](measurements/workspace-speed.md)
 
