@@ -143,6 +143,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [After new keys, a node refused its own data directory](bugs/access/new-keys-refuse-own-directory.md)
 - [A path that matches nothing was accepted](bugs/access/path-that-matches-nothing.md)
 - [A poll confirmed the id of a hidden change](bugs/access/poll-finds-hidden-change.md)
+- [A refused branch kept its mapping of denials](bugs/access/refused-branch-keeps-mapping.md)
 - [A token for one subdirectory took no lock and had no ignore rules](bugs/access/restricted-token-skips-lock.md)
 - [A save that is repeated after a replacement of the keys becomes a second version](bugs/access/retry-after-new-secret.md)
 - [A revoked token marks a site lost](bugs/access/revoked-token-marks-site-lost.md)
@@ -207,6 +208,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`branch create` wrote into a used destination](bugs/depot-log/branch-into-used-destination.md)
 - [A directory of a finished branch stayed incomplete](bugs/depot-log/branch-subdirectory-stays-incomplete.md)
 - [The build loop ended during an outage](bugs/depot-log/build-loop-ends-in-outage.md)
+- [A cached tree page kept an outdated time, site or `forced` mark](bugs/depot-log/cached-page-keeps-stamp.md)
 - [A list of changes omitted an acknowledged save without saying so](bugs/depot-log/changes-omit-save-between-quorums.md)
 - [A forced unlock of one's own lock did not wait for its save](bugs/depot-log/forced-unlock-omits-save.md)
 - [A grant's number lacked the save that had released the lock](bugs/depot-log/grant-omits-releasing-save.md)
@@ -249,6 +251,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 ### git-import
 
+- [The start of an imported branch exceeded the size of a change](bugs/git-import/branch-point-exceeds-change.md)
 - [A refused import made a side branch the main chain](bugs/git-import/failed-import-alters-main-chain.md)
 - [An import after `git pull` dropped files](bugs/git-import/import-after-pull.md)
 - [An import mishandled paths that differ only in case](bugs/git-import/import-case-collisions.md)

@@ -72,7 +72,7 @@ That costs no round trip, because the leader confirms its own site, and is eithe
 
 ## What changed for users
 
-The mapping of rights is stored before the entry and stays after a refusal. So a replica of the asking site runs the checks first, and only a race, also with a save that has no number yet, leaves one.
+The mapping of rights is stored before the entry. So a replica of the asking site runs the checks first, and the loser of a race [withdraws it](../bugs/access/refused-branch-keeps-mapping.md).
 
 A copied branch left purged files out and reported its file count. An inherited one can do neither: sites learn purges at different times, and a count costs the whole tree.
 
@@ -84,5 +84,6 @@ The index orders the merges between two directories by source number. The newest
 
 ## Simulation
 
-2,500 seeds created 9,516 branches, 3,770 of them of inherited files. One violated a checker: seed 500000000474 gave a retried save, not a branch, a time between its attempts. The leader probably had the stamp of the abandoned
-attempt and raised it to the previous number's time, which the checker does not allow. That is not confirmed, and the checker is unchanged. The sweep preceded the check at the asking site, which changed the seeds' runs.
+2,500 seeds created 9,516 branches, 3,770 of them of inherited files. One violated a checker: seed 500000000474 gave a retried save, not a branch, a time between its attempts. A replay at `a0766a12` showed that the checker was wrong. The first attempt ran from 18.969 to 19.034 s,
+and the leader raised its stamp to the previous number's 19.038 s, as the rules say. A forced attempt of 19.267 s then replaced the stamp. The checker allowed the time of any attempt, and a raised time, but not both at once.
+It now accepts a time from the first attempt on, only if that is exactly the previous number's time or follows a closed one.

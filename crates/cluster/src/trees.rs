@@ -11,7 +11,7 @@ use deltastore_model::{
 };
 use deltastore_store::{
     Catalog, ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery,
-    FileSelection, IrregularFile, VersionCursor,
+    FileSelection, IrregularFile, TreeDigests, VersionCursor,
 };
 use derive_new::new;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,20 @@ impl Request for CompareTrees {
         let mut page = trees.catalog.run_page_job(is_later_page, compare).await?;
         let omitted = OmittedHeads::split_comparison(&mut page);
         Ok((page, omitted))
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetTreeDigests(String, ChangeNumber);
+
+impl Request for GetTreeDigests {
+    type Handler = Trees;
+    type Reply = TreeDigests;
+
+    async fn serve(self, trees: &Arc<Trees>, view: &Arc<View>) -> Outcome<Self::Reply> {
+        // The log of an unready replica may have diverged.
+        trees.log.replica.check_ready(view, view.layout.get_partition(&self.0))?;
+        trees.catalog.access_store(|catalog| catalog.get_tree_digests(&self.0, self.1))
     }
 }
 
@@ -244,6 +258,16 @@ impl Trees {
             self.rpc.call_unless_silent(&self.rpc.get_view(), &peer, request.clone()).await
         };
         Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, call).await?)
+    }
+
+    pub async fn get_tree_digests(&self, depot: &str, number: ChangeNumber) -> Result<TreeDigests> {
+        let (view, request) = (self.rpc.get_view(), GetTreeDigests(depot.into(), number));
+        let replicas = view.get_replicas(view.get_site(), view.layout.get_partition(depot));
+        let ask = |peer: Arc<Peer>| self.rpc.call_peer(&view, &peer, request.clone());
+        match self.rpc.try_in_order(replicas, ask).await {
+            Ok(digests) => Ok(digests),
+            Err(_) => self.call_replica(depot, NumberQuery::Number(number), request).await,
+        }
     }
 
     pub async fn select_numbered(&self, request: SelectNumbered) -> Result<Vec<ChangeId>> {

@@ -192,7 +192,9 @@ impl Planner<'_> {
         let purged_ids = self.plans.iter().flat_map(|plan| plan.history.purged_blob_ids.clone());
         let history =
             History::new(prefix, purged_ids.chain(self.purged_blob_ids.clone()).collect());
-        Plan::create(&self.repository, history, commits, branch_point.as_deref(), &tags, imported)
+        let main_prefix = self.plans.first().map_or(prefix, |main| &main.history.prefix);
+        let branch = (branch_point.as_deref(), main_prefix);
+        Plan::create(&self.repository, history, commits, branch, &tags, imported)
     }
 
     /// Like `create_plan`, but the plan also replaces the versions that lack their conversion.

@@ -1,11 +1,12 @@
 //! The changes and tags that importing one line of commits to a prefix still has to create.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::sync::Arc;
 
 use deltastore_client::Progress;
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
+use deltastore_model::{GIT_MERGE_ATTRIBUTE, MERGE_TIME_ATTRIBUTE, VersionId, hash_import_prefix};
 use deltastore_workspace::{Failure, split_entries};
 use rayon::prelude::*;
 
@@ -14,9 +15,10 @@ use super::patterns::{OwnPaths, PatternFiles, is_pattern_file};
 use crate::checkout::{ATTRIBUTES_FILE_NAME, Attributes, GitFile};
 use crate::commits::LineCommit;
 use crate::git::{Commit, Difference, Repository};
-use crate::history::{History, NodeIndex};
-use crate::imported::Imported;
+use crate::history::{History, Node, NodeIndex};
+use crate::imported::{BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, PREFIX_ATTRIBUTE};
 use crate::manifest::Manifest;
+use crate::times::convert_time;
 
 /// The work for one commit.
 pub(super) struct Step {
@@ -55,12 +57,43 @@ fn read_attributes(
     Ok(attributes.into())
 }
 
-fn split_into_changes(history: &History, start: NodeIndex) -> Vec<Vec<NodeIndex>> {
-    let count_bytes = |node: NodeIndex| history.nodes[node].path.as_str().len();
-    let count_path_bytes =
-        |node| count_bytes(node) + history.nodes[node].copied_from.map_or(0, count_bytes);
-    let path_bytes: Vec<_> = (start..history.nodes.len()).map(count_path_bytes).collect();
-    let parts = split_entries(&path_bytes).into_iter();
+impl Step {
+    /// Returns the attributes of all versions of this commit under `prefix`.
+    pub fn create_attributes(&self, prefix: &str) -> BTreeMap<String, String> {
+        let (commit, prefix_hash) = (&self.commit, hash_import_prefix(prefix));
+        let attributes = [
+            (COMMIT_ATTRIBUTE, Some(commit.id.clone())),
+            (PREFIX_ATTRIBUTE, Some(prefix_hash.clone())),
+            (BRANCH_POINT_ATTRIBUTE, self.is_branch_point.then_some(prefix_hash)),
+            (GIT_MERGE_ATTRIBUTE, (commit.parents.len() > 1).then(|| commit.id.clone())),
+            (MERGE_TIME_ATTRIBUTE, self.merge_time_s.map(|time| convert_time(time).to_string())),
+        ];
+        attributes.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
+    }
+}
+
+/// Splits the nodes of `step`, from `start` on. At a branch point they are copies from `main_prefix`.
+fn split_into_changes(
+    history: &History,
+    (step, start): (&Step, NodeIndex),
+    main_prefix: &str,
+) -> Vec<Vec<NodeIndex>> {
+    let attributes = step.create_attributes(&history.prefix);
+    let attribute_bytes: usize =
+        attributes.iter().map(|(name, text)| name.len() + text.len()).sum();
+    let count_variable_bytes = |node: &Node| {
+        let source_bytes = match node.copied_from {
+            _ if step.is_branch_point => main_prefix.len() + history.get_git_path(node).len(),
+            Some(source) => history.nodes[source].path.as_str().len(),
+            None => 0,
+        };
+        node.path.as_str().len()
+            + source_bytes
+            + attribute_bytes
+            + size_of::<VersionId>() * node.parents.len()
+    };
+    let byte_counts = Vec::from_iter(history.nodes[start..].iter().map(count_variable_bytes));
+    let parts = split_entries(&byte_counts).into_iter();
     let is_pending = |node: &NodeIndex| history.nodes[*node].is_pending();
     parts.map(|part| (start + part.start..start + part.end).filter(is_pending).collect()).collect()
 }
@@ -82,7 +115,7 @@ impl Plan {
         repository: &Repository,
         mut history: History,
         commits: Vec<LineCommit>,
-        branch_point: Option<&str>,
+        (branch_point, main_prefix): (Option<&str>, &str),
         tags: &HashMap<String, Vec<String>>,
         imported: &Imported,
     ) -> io::Result<Self> {
@@ -126,21 +159,22 @@ impl Plan {
             let names = tags.get(&commit.id).into_iter().flatten();
             let tags = names.map(|name| (name.clone(), manifest.clone())).collect();
             trees.insert(commit.id.clone(), (manifest, attributes.clone(), own_paths));
-            let changes = split_into_changes(&history, start);
-            if changes.iter().any(|nodes| !nodes.is_empty()) {
-                history.warnings.extend(list_truncations(&commit));
-            }
             let is_branch_point = branch_point == Some(&commit.id);
             let node_count = history.nodes.len();
-            steps.push(Step {
+            let mut step = Step {
                 commit,
                 merge_time_s,
                 is_branch_point,
                 attributes,
-                changes,
+                changes: Vec::new(),
                 tags,
                 node_count,
-            });
+            };
+            step.changes = split_into_changes(&history, (&step, start), main_prefix);
+            if step.changes.iter().any(|nodes| !nodes.is_empty()) {
+                history.warnings.extend(list_truncations(&step.commit));
+            }
+            steps.push(step);
         }
         if let Some(tip) = steps.last() {
             history.report_stale_files(&trees[&tip.commit.id].0);

@@ -1,6 +1,6 @@
 //! Saving the changes and tags of a plan.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -11,10 +11,7 @@ use deltastore_client::{
 };
 use deltastore_model::api::{ChangeDocument, TagRequest};
 use deltastore_model::limits::{AUTHOR_BYTES_MAX, MESSAGE_BYTES_MAX};
-use deltastore_model::{
-    ChangeId, ContentHash, GIT_MERGE_ATTRIBUTE, MERGE_TIME_ATTRIBUTE, OperationMark, Origin,
-    hash_import_prefix,
-};
+use deltastore_model::{ChangeId, ContentHash, OperationMark, Origin, hash_import_prefix};
 use deltastore_system::run_blocking;
 use deltastore_workspace::{Failure, FileMode, create_copy_source};
 use futures::{StreamExt, stream};
@@ -24,10 +21,7 @@ use crate::ImportReport;
 use crate::checkout::{Checkout, GitFile};
 use crate::git::{EXECUTABLE_MODE, SYMBOLIC_LINK_MODE, describe_git_error};
 use crate::history::{History, Node, NodeIndex, StoredVersion};
-use crate::imported::{
-    BRANCH_POINT_ATTRIBUTE, COMMIT_ATTRIBUTE, Imported, PREFIX_ATTRIBUTE, format_idempotency_key,
-    list_changes,
-};
+use crate::imported::{Imported, format_idempotency_key, list_changes};
 use crate::manifest::Manifest;
 use crate::plan::{Plan, Step};
 use crate::purges::RepositoryPurges;
@@ -177,19 +171,7 @@ impl Writer<'_> {
     ) -> SaveRequest {
         let (commit, nodes) = (&step.commit, &step.changes[change_index]);
         let prefix_hash = hash_import_prefix(&history.prefix);
-        let mut attributes = BTreeMap::from([
-            (COMMIT_ATTRIBUTE.into(), commit.id.clone()),
-            (PREFIX_ATTRIBUTE.into(), prefix_hash.clone()),
-        ]);
-        if step.is_branch_point {
-            attributes.insert(BRANCH_POINT_ATTRIBUTE.into(), prefix_hash.clone());
-        }
-        if commit.parents.len() > 1 {
-            attributes.insert(GIT_MERGE_ATTRIBUTE.into(), commit.id.clone());
-        }
-        if let Some(time_s) = step.merge_time_s {
-            attributes.insert(MERGE_TIME_ATTRIBUTE.into(), convert_time(time_s).to_string());
-        }
+        let attributes = step.create_attributes(&history.prefix);
         let create_entry = |&index: &NodeIndex| {
             let node = &history.nodes[index];
             let mut attributes = attributes.clone();

@@ -391,6 +391,11 @@ impl History {
         intent.attempt_times_us.lock().iter().any(|times_us| times_us.contains(&time_us))
     }
 
+    pub fn get_first_attempt_time_us(&self, id: ChangeId) -> i64 {
+        let times_us = self.intents[self.changes[&id]].intent.attempt_times_us.lock();
+        times_us.iter().map(|times_us| *times_us.start()).min().unwrap_or(i64::MAX)
+    }
+
     pub fn list_paths(&self) -> Vec<FilePath> {
         let entries = self.intents.iter().flat_map(|state| &state.intent.entries);
         let paths: BTreeMap<_, _> =

@@ -16,9 +16,10 @@ mod reserve;
 pub use blob::{BLOB_MEMORY_BYTES_MAX, Blob, BlobWriter};
 pub use catalog::trees::*;
 pub use catalog::{
-    Applied, AppliedEntry, BranchPlan, BranchPosition, Catalog, CatalogOptions, ChangeKey,
-    ContentReference, Dependency, FeedOffset, ListQuery, LockCheck, LockQuery, LogPosition,
-    MergeQuery, NumberedMerge, NumberingPlan, NumberingQuery, PreparedChange, Summary,
+    Applied, AppliedEntry, BranchPlan, BranchPosition, BranchRefusal, Catalog, CatalogOptions,
+    ChangeKey, ContentReference, Dependency, FeedOffset, ListQuery, LockCheck, LockQuery,
+    LogPosition, MergeQuery, NumberedMerge, NumberingPlan, NumberingQuery, PreparedChange, Summary,
+    TreeDigests,
 };
 pub use content::{
     Announcement, CheckedBase, Confirmation, ContentInfo, ContentInput, ContentOptions,

@@ -109,6 +109,8 @@ async def test_absent_site_is_named_and_blocks_only_a_branch_with_denied_files()
         refusal = await run_cli(admin, *branch, expected_status=1, DELTASTORE_RETRY_TIMEOUT_S="0")
         assert f"site={absent.site} has not confirmed" in refusal["message"]
         assert await admin.list_head_ids("game/next/") == {}
+        mappings = (await run_cli(admin, "access", "list"))["branches"]
+        assert mappings == [{"source": "game/tools", "destination": "game/tools2"}]
 
         cluster.restart_nodes([absent])
         await cluster.wait_until_ready()
@@ -132,6 +134,35 @@ async def test_node_that_missed_a_branch_serves_none_of_its_denied_files(is_paus
         await run_cli(admin, "branch", "create", "game/main", "game/next")
         (cluster.resume_nodes if is_paused else cluster.restart_nodes)([absent])
         assert (await kim.read_file(SECRET.replace("main", "next"))).status == 403
+
+
+@pytest.mark.parametrize("rival", ["branch", "save", "same_branch"])
+async def test_denial_maps_only_into_a_branch_that_has_won_its_race(rival: str) -> None:
+    async with open_dev("--wan-rtt-ms", "40", sites=3) as cluster:
+        admin, other = cluster.nodes[0].client, cluster.nodes[1].client
+        kim = await create_user(admin, "kim", read=[""])
+        await admin.save_file(SECRET, b"plan")
+        await admin.save_file(SECRET.replace("main", "open"), b"public")
+        await edit_access(admin, create_rule("deny", "kim", "game/main/props/secret"))
+        await cluster.wait_until_converged()
+        for index in range(4):
+            destination = f"game/next{index}"
+            path = SECRET.replace("game/main", destination)
+            source = "game/open" if rival == "branch" else "game/main"
+            reply, _ = await asyncio.gather(
+                send_json(
+                    admin, "POST", "/v1/branches", source="game/main", destination=destination
+                ),
+                other.save_file(path, b"public")
+                if rival == "save"
+                else send_json(
+                    other, "POST", "/v1/branches", source=source, destination=destination
+                ),
+            )
+            assert reply.status in (201, 400)
+            await cluster.wait_until_converged()
+            expected_status = 403 if reply.status == 201 else 200
+            assert await get_read_statuses(cluster, kim, path) == {expected_status}
 
 
 async def test_waiting_request_returns_nothing_of_a_branch_that_is_created_meanwhile() -> None:

@@ -6,7 +6,8 @@ import uuid
 from datetime import UTC, datetime
 from pathlib import Path
 
-from cluster import Client, Cluster, Json, build_target, gather_results
+from cluster import Client, Cluster, Json, build_target, gather_results, wait_until
+from faults import restart_with_clock_offset
 from operations import create_user, get_reference, open_dev, run_cli, save_change, send_json
 
 
@@ -19,6 +20,35 @@ async def copy_files(client: Client, prefix: str, file_count: int, message: str 
     entries = [{"path": f"{prefix}{index}", "source": source} for index in range(file_count)]
     reply = await send_json(client, "POST", "/v1/changes", entries=entries, message=message)
     return list(reply.get_json(201)["versions"])
+
+
+async def test_cached_pages_follow_a_stamp_that_a_retry_has_lowered() -> None:
+    async with open_dev() as cluster:
+        first, second = cluster.nodes
+        await restart_with_clock_offset(cluster, second, -60)
+        version = await first.client.save_file("game/a", b"a", key="key")
+        await get_json(first.client, "position", prefix="game/")
+        tag = {"prefix": "game/", "entries": [get_reference(version)]}
+        (await send_json(first.client, "PUT", "/v1/tags/game/t", **tag)).get_json(201)
+
+        async def read_page(client: Client, **query: object) -> bytes:
+            target = build_target("tree/pages", prefix="game/", **query)
+            reply = await client.send_request("GET", target)
+            assert reply.status == 200
+            return reply.body
+
+        old_page = await read_page(first.client, number=1)
+        assert await read_page(first.client, tag="game/t") == old_page
+        retried = await second.client.save_file("game/a", b"a", key="key")
+        assert (retried["id"], retried["site"]) == (version["id"], second.site)
+        expected = await read_page(second.client, number=1)
+        assert await read_page(first.client, number=1) == expected != old_page
+
+        async def find_problem() -> str | None:
+            page = await read_page(first.client, tag="game/t")
+            return None if page == expected else "the tag's page has the first stamp"
+
+        await wait_until(find_problem)
 
 
 async def test_every_site_continues_the_pages_of_a_tree(cluster: Cluster) -> None:

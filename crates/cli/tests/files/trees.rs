@@ -92,8 +92,6 @@ fn index_files(files: Vec<ListedFile>) -> FileMap {
     assert!(files.is_sorted_by(|left, right| left.path.get_folded() < right.path.get_folded()));
     let index_file = |ListedFile { path, mut heads }| {
         heads.sort_by_key(|head| head.id);
-        // A slow attempt of a repeated save can lower its time after a page was cached.
-        heads.iter_mut().for_each(|head| head.time = Default::default());
         (path.get_folded().to_owned(), heads)
     };
     files.into_iter().map(index_file).collect()
@@ -216,13 +214,23 @@ async fn numbers_tags_and_heads_agree_with_the_catalog_in_every_form_and_for_eve
     assert_eq!(error.get_code(), Some(ErrorCode::NotFound));
 }
 
-fn count_built_pages(cluster: &DevCluster, url: &str) -> u64 {
-    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-    let token = cluster.get_token();
-    write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
-    let text = std::io::read_to_string(stream).unwrap();
-    let (_, value) = text.split_once("\ndeltastore_built_tree_pages_total ").unwrap();
-    value.lines().next().unwrap().parse().unwrap()
+/// Returns the pages that the nodes of site a have built, and their requests for pages.
+fn count_pages(cluster: &DevCluster) -> [u64; 2] {
+    let texts = ["a1", "a2", "a3"].map(|name| {
+        let address = cluster.get_node(name).url.trim_start_matches("http://");
+        let (mut stream, token) = (TcpStream::connect(address).unwrap(), cluster.get_token());
+        write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap()
+    });
+    ["built_tree_pages_total", "request_duration_seconds_count{operation=\"get_tree_page\"}"].map(
+        |name| {
+            let read_count = |text: &String| {
+                let (_, value) = text.split_once(&format!("\ndeltastore_{name} ")).unwrap();
+                value.lines().next().unwrap().parse::<u64>().unwrap()
+            };
+            texts.iter().map(read_count).sum()
+        },
+    )
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -239,18 +247,18 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
         (shared_number, number) = (number, depot.save_random_change(random).await);
     }
 
-    // With one node, no failover builds a page twice.
-    let (client, url) = (&depot.client, depot.cluster.get_node("a1").url.clone());
-    let options = ClientOptions::new(vec![url.clone()], depot.cluster.get_token().into());
-    let node_client = Client::new(ClientOptions { discovers_nodes: false, ..options }).unwrap();
-    read_tree(&node_client, &Tree::at_number(PREFIX, shared_number)).await;
-    let (page_count, tree) =
-        (count_built_pages(&depot.cluster, &url), Tree::at_number(PREFIX, number));
-    let listings = futures::future::join_all((0..4).map(|_| read_tree(&node_client, &tree))).await;
+    let (client, tree) = (&depot.client, Tree::at_number(PREFIX, number));
+    read_tree(client, &Tree::at_number(PREFIX, shared_number)).await;
+    let agents = [(); 4].map(|()| create_client(&depot.cluster, depot.cluster.get_token()));
+    let before = count_pages(&depot.cluster);
+    let listings = futures::future::join_all(agents.iter().map(|agent| read_tree(agent, &tree)));
+    let (listings, after) = (listings.await, count_pages(&depot.cluster));
     let expected = read_json_tree(client, number).await;
     assert!(listings.iter().all(|files| *files == expected));
-    // One page names the shared number, and one has the difference.
-    assert_eq!(count_built_pages(&depot.cluster, &url) - page_count, 2);
+    // One page names the shared number, one has the difference, and four have the shared tree. Only a
+    // request that an agent repeats at a second node, because the first is slow, may build another.
+    let (built_count, repeated_count) = (after[0] - before[0], after[1] - before[1] - 4 * 6);
+    assert!((2..=2 + repeated_count).contains(&built_count), "before={before:?} after={after:?}");
 
     create_tag(
         client,

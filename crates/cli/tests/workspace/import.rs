@@ -306,6 +306,26 @@ fn a_diverged_branch_gets_its_own_prefix_also_after_a_merge() {
 }
 
 #[test]
+fn a_branch_point_whose_copies_exceed_one_change_is_split() {
+    const FILE_COUNT: usize = 24_000;
+    let cluster = DevCluster::start(2, 1);
+    let (git, directory) =
+        (Repository::create(&cluster), format!("{}/", "d".repeat(240)).repeat(4));
+    git.files.write_file("a", "a");
+    let blob = git.run_git("hash-object -w a");
+    let lines = (0..FILE_COUNT).map(|index| format!("100644 {blob}\t{directory}{index}\n"));
+    git.files.write_file(".git/index-info", String::from_iter(lines));
+    let input = fs::File::open(git.files.root.join(".git/index-info")).unwrap();
+    let mut command = Command::new("git");
+    command.args(["update-index", "--index-info"]).current_dir(&git.files.root).stdin(input);
+    assert!(command.status().unwrap().success());
+    git.run_git("commit --quiet -m base");
+    git.run_git("branch release");
+    let arguments = [&git.get_arguments()[..], &["--branch", "release"]].concat();
+    assert_eq!(git.files.run_json(&arguments, 0)["version_count"], 2 * FILE_COUNT);
+}
+
+#[test]
 fn only_the_named_repository_is_imported() {
     let cluster = DevCluster::start(2, 1);
     let [git, other] = [(); 2].map(|()| Repository::create(&cluster));

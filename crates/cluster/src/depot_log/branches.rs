@@ -8,7 +8,7 @@ use deltastore_model::{
     BranchRequest, ChangeId, ClosedTimes, Error, ErrorCode, LogHead, LogOperation, NumberQuery,
     NumberedBranch, Partition, PathPrefix, Result, Site,
 };
-use deltastore_store::BranchPlan;
+use deltastore_store::{BranchPlan, BranchRefusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -43,7 +43,7 @@ impl Request for CheckBranch {
 
     async fn serve(self, log: &Arc<DepotLog>, _: &Arc<View>) -> Outcome<Option<Error>> {
         let plan = log.catalog.run_job(false, move |catalog| catalog.plan_branch(&self.0)).await?;
-        Ok(if let BranchPlan::Refuse(error) = plan { Some(error) } else { None })
+        Ok(if let BranchPlan::Refuse(refusal) = plan { Some(refusal.error) } else { None })
     }
 }
 
@@ -98,7 +98,7 @@ impl DepotLog {
         target @ (partition, _): (Partition, u64),
         (request, site, start_time): (&BranchRequest, &Site, Instant),
         mut required_ids: Vec<ChangeId>,
-    ) -> Outcome<(LogHead, Result<CreatedBranch>)> {
+    ) -> Outcome<(LogHead, std::result::Result<CreatedBranch, BranchRefusal>)> {
         for round_index in 0..=ROUND_COUNT_MAX {
             let (checked_head, mut operation) = (self.replicator.get_log_head(partition)?, None);
             if required_ids.is_empty()
@@ -121,7 +121,7 @@ impl DepotLog {
                         let head = self.confirm_at_other_site(view, partition, site).await?;
                         return Ok((head, Ok((branch, is_own))));
                     }
-                    BranchPlan::Refuse(error) => return Ok((checked_head, Err(error))),
+                    BranchPlan::Refuse(refusal) => return Ok((checked_head, Err(refusal))),
                 }
             }
             let (ids, open) = (std::mem::take(&mut required_ids), ClosedTimes::default());
@@ -213,21 +213,20 @@ impl DepotLog {
                     self.proposer
                         .collect_votes(&view, &rule, ConfirmBranch(decision.announcement))
                         .await?;
-                    Ok(created)
+                    Ok(Ok(created))
                 }
                 // A destination stays taken, but a lock or a conflict can end before another node decides.
-                Err(error) if may_be_pending && error.code != ErrorCode::InvalidRequest => {
+                Err(BranchRefusal { error, is_permanent: false }) if may_be_pending => {
                     Err(ErrorCode::Unavailable.with_message(error.message).into())
                 }
-                Err(error) => Err(error.into()),
+                Err(refusal) => Ok(Err(refusal.error)),
             }
         };
-        retry_until(deadline, create).await.map_err(|failure| match failure {
-            Failure::Refused(error) if !error.code.is_transient() => error,
-            failure => ErrorCode::OutcomeUnknown.with_message(format!(
+        retry_until(deadline, create).await.map_err(|failure| {
+            ErrorCode::OutcomeUnknown.with_message(format!(
                 "it is unknown whether the branch was created ({failure}); repeat the request"
-            )),
-        })
+            ))
+        })?
     }
 
     /// Returns the branches that this site knows and whose destinations have a path under `prefix`, by

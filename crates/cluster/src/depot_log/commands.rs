@@ -27,6 +27,7 @@ use crate::rpc::{
     Failure, FanOut, Health, Outcome, Peer, Replies, Request, View, compute_encoded_size,
     compute_transfer_timeout,
 };
+use deltastore_store::BranchRefusal;
 
 /// A replica with more unnumbered changes than this does not list them.
 const LISTED_CHANGE_COUNT_MAX: usize = 16_384;
@@ -78,7 +79,7 @@ pub(crate) struct Decision {
     pub(super) lock_outcome: Option<LockOutcome>,
     /// Replaces `lock_outcome`; see `decide_acquisition`.
     pub(super) unconfirmed_path: Option<FilePath>,
-    pub(super) branch: Option<Box<Result<CreatedBranch, Error>>>,
+    pub(super) branch: Option<Box<Result<CreatedBranch, BranchRefusal>>>,
     /// For `NumberDepot`, the leader's `ClosedTimes::get_named_time_us`.
     pub(super) closed_time_us: Option<i64>,
     /// Whether another node may have received the command, and may still carry it out.

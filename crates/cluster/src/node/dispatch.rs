@@ -44,8 +44,8 @@ use crate::save::{AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, St
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
-    CompareTrees, FindChangesById, FindSharedNumber, GetUnlistedTime, HasUnnumbered,
-    ListChangeVersions, ListIrregularFiles, SearchChanges, SelectNumbered,
+    CompareTrees, FindChangesById, FindSharedNumber, GetTreeDigests, GetUnlistedTime,
+    HasUnnumbered, ListChangeVersions, ListIrregularFiles, SearchChanges, SelectNumbered,
 };
 
 macro_rules! define_request_kinds {
@@ -162,6 +162,7 @@ define_request_kinds! {
     133 => FetchStaged at replicator,
     134 => GetStamp at replicator,
     135 => ListIrregularFiles at trees,
+    190 => GetTreeDigests at trees,
 }
 
 fn serve_request<R: Request>(

@@ -76,7 +76,7 @@ impl Node {
     }
 
     /// Creates a branch, and returns it once this site has applied it. After `outcome_unknown` the
-    /// caller repeats the request. An equal branch without saves is returned too.
+    /// caller repeats the request, and after any other error it creates none. An equal branch without saves is returned too.
     pub async fn create_branch(&self, prepared: PreparedBranch) -> Result<CreatedBranch> {
         self.depot_log.create_branch(prepared).await
     }

@@ -9,7 +9,7 @@ use deltastore_model::{
 };
 use deltastore_store::{
     ChangeFilter, ChangePage, ChangeVersions, ComparisonPage, ComparisonQuery, IrregularFile,
-    ListQuery, VersionCursor,
+    ListQuery, TreeDigests, VersionCursor,
 };
 use tokio::time::Instant;
 
@@ -58,6 +58,12 @@ impl Node {
             self.trees.call_replica(&depot, number, CompareTrees(query)).await?;
         run_until(deadline, self.catalog_reader.restore_comparison(&mut page, &omitted)).await?;
         Ok(page)
+    }
+
+    /// Returns a value that changes whenever a result of `compare_trees` up to `number` does.
+    pub async fn get_tree_digests(&self, depot: &str, number: ChangeNumber) -> Result<TreeDigests> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        run_until(deadline, self.trees.get_tree_digests(depot, number)).await
     }
 
     /// Returns the number up to `number` whose pages the listings of that tree share, or 0.

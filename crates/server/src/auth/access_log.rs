@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage};
-use deltastore_model::api::AccessEdit;
+use deltastore_model::api::{AccessEdit, BranchMapping, covers_path, fold_rule_path};
 use deltastore_model::limits::{MESSAGE_BYTES_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
     ChangeHeader, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result, Version,
@@ -34,24 +34,72 @@ struct EditRecord {
     name: String,
     /// Of several records with this id, only the first applies.
     request_id: String,
-    edits: Vec<AccessEdit>,
+    #[serde(flatten)]
+    content: EditContent,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct EditContent {
+    pub edits: Vec<AccessEdit>,
+    /// Names the attempt to create a branch that the edits are for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attempt_id: Option<String>,
+    /// Attempts that can create no branch. Their records do not apply, whatever their numbers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failed_attempt_ids: Vec<String>,
 }
 
 /// The result of all edits that a node had at one time.
 pub struct AccessState {
     pub rule_set: RuleSet,
     request_ids: HashSet<String>,
+    /// The applied mappings in order, each with its `EditContent::attempt_id`.
+    mappings: Vec<(BranchMapping, Option<String>)>,
     principals: Cache<TokenId, Arc<Principal>>,
 }
 
 impl AccessState {
-    fn new<'a>(records: impl Iterator<Item = &'a EditRecord>) -> Self {
+    fn new<'a>(records: impl Iterator<Item = &'a EditRecord> + Clone) -> Self {
         let (mut rule_set, mut request_ids) = (RuleSet::default(), HashSet::new());
+        let failed_ids: HashSet<_> =
+            records.clone().flat_map(|record| &record.content.failed_attempt_ids).collect();
+        let mut mappings = Vec::new();
         for record in records.filter(|record| request_ids.insert(record.request_id.clone())) {
-            record.edits.iter().for_each(|edit| rule_set.apply_edit(edit));
+            let EditContent { edits, attempt_id, .. } = &record.content;
+            if attempt_id.as_ref().is_some_and(|id| failed_ids.contains(id)) {
+                continue;
+            }
+            for edit in edits {
+                rule_set.apply_edit(edit);
+                if let AccessEdit::AddBranch(mapping) = edit {
+                    mappings.push((mapping.clone(), attempt_id.clone()));
+                }
+            }
         }
         rule_set.policies.compile_patterns();
-        Self { rule_set, request_ids, principals: Cache::new(CACHED_PRINCIPAL_COUNT) }
+        Self { rule_set, request_ids, mappings, principals: Cache::new(CACHED_PRINCIPAL_COUNT) }
+    }
+
+    /// Returns whether `mapping` is the last one, and stays unless `attempt_id` fails.
+    pub fn is_last_mapping(&self, mapping: &BranchMapping, attempt_id: Option<&str>) -> bool {
+        self.rule_set.is_last_branch(mapping)
+            && (self.mappings.last())
+                .is_some_and(|(last, id)| last == mapping && id.as_deref() == attempt_id)
+    }
+
+    /// Returns the attempts whose destinations are taken once the branch of `mapping` exists.
+    pub fn list_rival_attempts(&self, mapping: &BranchMapping) -> Vec<String> {
+        let fold = |mapping: &BranchMapping| {
+            [&mapping.source, &mapping.destination].map(|path| fold_rule_path(path))
+        };
+        let (own, mut ids) = (fold(mapping), Vec::new());
+        for (other, id) in self.mappings.iter().map(|(other, id)| (fold(other), id)) {
+            if other != own && (covers_path(&other[1], &own[1]) || covers_path(&own[1], &other[1]))
+            {
+                ids.extend(id.clone());
+            }
+        }
+        ids
     }
 
     pub fn has_request(&self, request_id: &str) -> bool {
@@ -165,12 +213,12 @@ pub(super) async fn list_acknowledged_edits(node: &Node) -> Result<Vec<FilePath>
     Ok(paths.collect::<Result<HashSet<_>>>()?.into_iter().collect())
 }
 
-/// Saves `edits` after all that this site has, and returns the path of their file.
+/// Saves `content` after all that this site has, and returns the path of their file.
 pub(super) async fn save_edits(
     node: &Node,
     author: &str,
     request_id: &str,
-    edits: Vec<AccessEdit>,
+    content: EditContent,
 ) -> Result<FilePath> {
     let heads = list_last_edits(node).await?;
     let numbers = heads.iter().map(|head| Ok(parse_record(head)?.number));
@@ -178,7 +226,7 @@ pub(super) async fn save_edits(
     let name = hex::encode(rand::random::<[u8; 16]>());
     let (path, idempotency_key) =
         (create_edit_path(&name)?, IdempotencyKey::compute(name.as_bytes()));
-    let record = EditRecord { number, name, request_id: request_id.into(), edits };
+    let record = EditRecord { number, name, request_id: request_id.into(), content };
     let message = serde_json::to_string(&record).expect("a record is serializable");
     if message.len() > MESSAGE_BYTES_MAX {
         return Err(ErrorCode::TooLarge.with_message(format!(

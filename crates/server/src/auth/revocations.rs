@@ -33,7 +33,7 @@ use parking_lot::RwLock;
 use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::access_log::{AccessLog, list_acknowledged_edits, save_edits};
+use super::access_log::{AccessLog, EditContent, list_acknowledged_edits, save_edits};
 use super::records::{find_revocation_time, list_issued_tokens, save_record};
 use super::rights::parse_token_id;
 use super::secret::read_identity;
@@ -120,6 +120,10 @@ pub struct Revocations {
     load_request: Notify,
     /// When `read_replicas` last ended, and whether any replica answered it.
     last_replica_read: Mutex<Option<(Instant, bool)>>,
+}
+
+pub fn generate_edit_id() -> String {
+    hex::encode(rand::random::<[u8; 16]>())
 }
 
 fn create_prefix() -> PathPrefix {
@@ -244,7 +248,8 @@ impl Revocations {
             return Ok(paths);
         }
         edits.iter().try_for_each(|edit| state.rule_set.check_edit(edit))?;
-        self.save_and_load(node, author, request_id, edits).await
+        let content = EditContent { edits: edits.into(), ..Default::default() };
+        self.save_and_load(node, author, request_id, content).await
     }
 
     /// Like `edit_access` for `mapping`, which must follow those of all existing branches. It assumes
@@ -253,15 +258,27 @@ impl Revocations {
         &self,
         node: &Node,
         author: &str,
-        mapping: &BranchMapping,
+        (mapping, attempt_id): (&BranchMapping, Option<&str>),
     ) -> Result<Vec<FilePath>> {
-        let edits = [AccessEdit::AddBranch(mapping.clone())];
-        let create_id = || hex::encode(rand::random::<[u8; 16]>());
-        let paths = self.save_and_load(node, author, &create_id(), &edits).await?;
-        if self.access.get_state().rule_set.is_last_branch(mapping) {
+        let edits = vec![AccessEdit::AddBranch(mapping.clone())];
+        let content =
+            EditContent { edits, attempt_id: attempt_id.map(Into::into), ..Default::default() };
+        let paths = self.save_and_load(node, author, &generate_edit_id(), content.clone()).await?;
+        if self.access.get_state().is_last_mapping(mapping, attempt_id) {
             return Ok(paths);
         }
-        self.save_and_load(node, author, &create_id(), &edits).await
+        self.save_and_load(node, author, &generate_edit_id(), content).await
+    }
+
+    /// Ends the mappings of attempts that can create no branch, and returns the path to announce.
+    pub async fn withdraw_mappings(
+        &self,
+        node: &Node,
+        author: &str,
+        failed_attempt_ids: Vec<String>,
+    ) -> Result<FilePath> {
+        let content = EditContent { failed_attempt_ids, ..Default::default() };
+        save_edits(node, author, &generate_edit_id(), content).await
     }
 
     async fn save_and_load(
@@ -269,9 +286,9 @@ impl Revocations {
         node: &Node,
         author: &str,
         request_id: &str,
-        edits: &[AccessEdit],
+        content: EditContent,
     ) -> Result<Vec<FilePath>> {
-        let path = save_edits(node, author, request_id, edits.into()).await?;
+        let path = save_edits(node, author, request_id, content).await?;
         let load = async {
             self.apply_announcement(&[path]).await?;
             self.load_acknowledged_edits(node).await

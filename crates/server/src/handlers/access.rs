@@ -1,8 +1,9 @@
 //! Groups, access rules, submit policies, and the mapping of denials through branches.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_cluster::ListRequest;
+use deltastore_cluster::{ListRequest, Node};
 use deltastore_model::api::*;
 use deltastore_model::{ErrorCode, FilePath, NodeState, Result, Site, fold_path};
 use tokio::time::{Instant, sleep};
@@ -55,12 +56,32 @@ pub async fn list_policies(call: &mut Call) -> HandlerResult {
     reply_json(&PolicyListReply { policies })
 }
 
+async fn announce_mappings(node: &Arc<Node>, paths: Vec<FilePath>) -> UnconfirmedNodes {
+    let start_time =
+        Instant::now().checked_sub(ANNOUNCEMENT_HEAD_START).unwrap_or_else(Instant::now);
+    node.announce_records(paths, start_time).await
+}
+
+/// Ends the mappings of attempts that can create no branch. A failure only leaves files denied.
+pub async fn withdraw_mappings(call: &Call, attempt_ids: Vec<String>) {
+    let Service { node, revocations, .. } = &*call.service;
+    match revocations.withdraw_mappings(node, call.principal.get_user(), attempt_ids).await {
+        Ok(path) => drop(announce_mappings(node, vec![path]).await),
+        Err(error) => tracing::warn!(%error, "a refused branch keeps its mapping of denials"),
+    }
+}
+
 /// Makes denials map from the directory `source` to `destination`. Call it before a branch gets its
 /// first file: when it returns, no node serves a denied file there.
 ///
 /// The mapping is stored before the rules are read, and a denial is stored before its confirmation
 /// reads the edits. So of a concurrent mapping and denial, one confirms both.
-pub async fn register_branch(call: &Call, source: &FilePath, destination: &FilePath) -> Result<()> {
+/// With `attempt_id`, `withdraw_mappings` can end it.
+pub async fn register_branch(
+    call: &Call,
+    (source, destination): (&FilePath, &FilePath),
+    attempt_id: Option<&str>,
+) -> Result<()> {
     call.principal.check_read_all(&create_prefix(source))?;
     call.principal.check_write_all(&create_prefix(destination))?;
     let Service { node, revocations, .. } = &*call.service;
@@ -82,13 +103,12 @@ pub async fn register_branch(call: &Call, source: &FilePath, destination: &FileP
             )));
         }
     }
-    let paths = revocations.add_branch(node, call.principal.get_user(), &mapping).await?;
+    let paths =
+        revocations.add_branch(node, call.principal.get_user(), (&mapping, attempt_id)).await?;
     if !revocations.access.get_state().rule_set.has_denial_in(&mapping) {
         return Ok(());
     }
-    let start_time =
-        Instant::now().checked_sub(ANNOUNCEMENT_HEAD_START).unwrap_or_else(Instant::now);
-    let unconfirmed = node.announce_records(paths, start_time).await;
+    let unconfirmed = announce_mappings(node, paths).await;
     let is_silent = |site: &&Site| {
         let mut nodes = site.nodes.iter().filter(|node| node.state != NodeState::Dead);
         let names = unconfirmed.get(&site.name);
@@ -111,6 +131,7 @@ pub async fn register_branch(call: &Call, source: &FilePath, destination: &FileP
 pub async fn map_branch(call: &mut Call) -> HandlerResult {
     let BranchMapping { source, destination } =
         call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
-    register_branch(call, &parse_directory(&source)?, &parse_directory(&destination)?).await?;
+    register_branch(call, (&parse_directory(&source)?, &parse_directory(&destination)?), None)
+        .await?;
     Ok(create_empty_response())
 }

@@ -1,15 +1,18 @@
 //! Creating and listing branches.
 
+use deltastore_cluster::CreatedBranch;
 use deltastore_model::api::{
-    BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
+    BranchMapping, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
 };
 use deltastore_model::{
-    BranchRequest, ChangeHeader, FilePath, NumberedBranch, PathPrefix, PathRange, Result,
+    BranchRequest, ChangeHeader, Error, ErrorCode, FilePath, NumberedBranch, PathPrefix, PathRange,
+    Result,
 };
 use hyper::StatusCode;
 
-use super::access::register_branch;
+use super::access::{register_branch, withdraw_mappings};
 use super::tag_creation::compute_request_id;
+use crate::auth::generate_edit_id;
 use crate::http::*;
 use crate::service::Call;
 
@@ -22,6 +25,34 @@ pub fn parse_directory(text: &str) -> Result<FilePath> {
 
 pub fn create_prefix(directory: &FilePath) -> PathPrefix {
     PathPrefix::from_folded(&format!("{}/", directory.get_folded()))
+}
+
+/// Creates the branch after its mapping of denials. Then it withdraws each mapping that has lost a race
+/// for the destination: its own, or those whose nodes have failed meanwhile.
+async fn create_mapped_branch(call: &Call, request: &BranchRequest) -> Result<CreatedBranch> {
+    let (node, attempt_id) = (&call.service.node, generate_edit_id());
+    let BranchRequest { source, destination, .. } = request;
+    let registration = register_branch(call, (source, destination), Some(&attempt_id));
+    let (result, may_exist) = match tokio::join!(biased; node.prepare_branch(request.clone()), registration)
+    {
+        (Ok(prepared), Ok(())) => {
+            let result = node.create_branch(prepared).await;
+            let is_unknown = |error: &Error| error.code == ErrorCode::OutcomeUnknown;
+            let may_exist = result.as_ref().err().is_none_or(is_unknown);
+            (result, may_exist)
+        }
+        (Err(error), _) | (_, Err(error)) => (Err(error), false),
+    };
+    let mapping =
+        BranchMapping { source: source.to_string(), destination: destination.to_string() };
+    let failed_ids = match result {
+        Ok(_) => call.service.revocations.access.get_state().list_rival_attempts(&mapping),
+        Err(_) => Vec::from_iter((!may_exist).then_some(attempt_id)),
+    };
+    if !failed_ids.is_empty() {
+        withdraw_mappings(call, failed_ids).await;
+    }
+    result
 }
 
 pub async fn create_branch(call: &mut Call) -> HandlerResult {
@@ -46,13 +77,8 @@ pub async fn create_branch(call: &mut Call) -> HandlerResult {
     }
     call.principal.check_read_all(&create_prefix(&request.source))?;
     call.principal.check_write_all(&create_prefix(&request.destination))?;
-    // The mapping of the rights stays after a refusal, which only a race should thus cause.
     call.service.node.check_branch(&request).await?;
-    let (node, registration) =
-        (&call.service.node, register_branch(call, &request.source, &request.destination));
-    let (prepared, ()) =
-        tokio::try_join!(biased; node.prepare_branch(request.clone()), registration)?;
-    let (branch, is_new) = node.create_branch(prepared).await?;
+    let (branch, is_new) = create_mapped_branch(call, &request).await?;
     let reply = CreatedBranchReply { branch: branch.into(), is_new };
     Ok(create_json_response(StatusCode::CREATED, &reply))
 }

@@ -6,9 +6,12 @@ use deltastore_model::{
     ChangeNumber, FilePath, NumberQuery, PathPrefix, Result, TREE_PAGE_CONTENT_TYPE,
     TreePageHeader, encode_tree_page,
 };
-use deltastore_store::{ComparisonCursor, ComparisonPage, ComparisonQuery, FileSelection};
+use deltastore_store::{
+    ComparisonCursor, ComparisonPage, ComparisonQuery, FileSelection, TreeDigests,
+};
 use futures::TryStreamExt;
 use hyper::StatusCode;
+use jiff::Timestamp;
 use serde::Serialize;
 
 use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size};
@@ -28,21 +31,23 @@ const PAGE_LINE_COUNT: usize = 1024;
 const BUILD_MEMORY_BYTES: usize = 16 << 20;
 /// Encoding more files than this takes over a millisecond.
 const INLINE_FILE_COUNT_MAX: usize = 512;
+/// No number bounds the versions that a tag lists, so their stamps are read again in each period.
+const TAG_PAGE_PERIOD_S: i64 = 10;
 
 /// What a page shows besides the files that the token may read.
 #[derive(Serialize)]
 enum PageSource<'a> {
     /// With the argument `may_redirect` of `build_tree_page`.
-    Numbers(&'a ComparisonQuery, deltastore_model::LogDigest, bool),
-    /// The version of a tag, and an offset in its manifest.
-    Tag(deltastore_model::VersionId, u64),
+    Numbers(&'a ComparisonQuery, TreeDigests, bool),
+    /// The version of a tag, an offset in its manifest, and the index of the current period.
+    Tag(deltastore_model::VersionId, u64, i64),
 }
 
 /// Returns the page of `source` from the cache. `build_page` may use `call` to reserve memory.
 async fn read_cached_page(
     call: &mut Call,
     (scope, source): (&DepotPrefix, PageSource<'_>),
-    build_page: impl AsyncFnOnce(&mut Call) -> Result<Vec<u8>>,
+    build_page: impl AsyncFnOnce(&mut Call) -> Result<(Vec<u8>, bool)>,
 ) -> Result<Bytes> {
     let service = call.service.clone();
     let disclosure = Viewer::new(call).get_disclosure_key();
@@ -66,26 +71,28 @@ fn describe_files(
 }
 
 /// With `may_redirect`, the result names a shared number instead, if there is one and the page is not the last.
+/// It also returns whether the replica that read the page had `digests`.
 async fn build_tree_page(
     call: &mut Call,
-    query: &ComparisonQuery,
+    (query, digests): (&ComparisonQuery, TreeDigests),
     may_redirect: bool,
-) -> Result<Vec<u8>> {
+) -> Result<(Vec<u8>, bool)> {
     let (node, [_, number]) = (&call.service.node, query.numbers);
     let page = node.compare_trees(query.clone()).await?;
+    let is_current = page.digests == digests;
     if may_redirect && page.next_cursor.is_some() {
         let depot = query.prefix.get_depot().unwrap_or_default();
         let shared_number = node.find_shared_number(depot, number).await?;
         if (1..number).contains(&shared_number) {
             let header = TreePageHeader { next_cursor: None, shared_number: Some(shared_number) };
-            return Ok(encode_tree_page(&header, &[]));
+            return Ok((encode_tree_page(&header, &[]), is_current));
         }
     }
     let next_cursor = page.next_cursor.as_ref().map(|cursor| call.seal_cursor(cursor));
     let header = TreePageHeader { next_cursor, shared_number: None };
     Ok(run_inline(page.files.len() > INLINE_FILE_COUNT_MAX, || {
         let files = Vec::from_iter(describe_files(&Viewer::new(call), page).flatten());
-        encode_tree_page(&header, &files)
+        (encode_tree_page(&header, &files), is_current)
     }))
 }
 
@@ -109,16 +116,17 @@ async fn read_tree_page(
         }
     };
     let numbers = [query.from.unwrap_or(0), query.number];
-    let last_number = NumberQuery::Number(numbers[0].max(numbers[1]));
-    let digest = call.service.node.find_numbered_change(&scope.depot, last_number).await?.digest;
+    let digests =
+        call.service.node.get_tree_digests(&scope.depot, numbers[0].max(numbers[1])).await?;
     let query = ComparisonQuery {
         prefix: scope.prefix.clone(),
         numbers,
         selection,
         limit: PAGE_FILE_COUNT,
     };
-    let build_page = async |call: &mut Call| build_tree_page(call, &query, may_redirect).await;
-    read_cached_page(call, (scope, PageSource::Numbers(&query, digest, may_redirect)), build_page)
+    let build_page =
+        async |call: &mut Call| build_tree_page(call, (&query, digests), may_redirect).await;
+    read_cached_page(call, (scope, PageSource::Numbers(&query, digests, may_redirect)), build_page)
         .await
 }
 
@@ -148,7 +156,12 @@ async fn build_tag_page(
         files.push(FileDocument { path, heads: Vec::new() });
     }
     let (indexes, lookups): (Vec<_>, Vec<_>) = lookups.into_iter().unzip();
-    for (index, version) in indexes.into_iter().zip(node.get_versions(&lookups).await) {
+    let versions = match &lookups[..] {
+        // `get_versions` may take a single version from its cache.
+        [(path, id)] => vec![node.get_current_version(path, *id).await],
+        _ => node.get_versions(&lookups).await,
+    };
+    for (index, version) in indexes.into_iter().zip(versions) {
         files[index].heads.push(viewer.describe_version(version?));
     }
     Ok(encode_tree_page(&header, &files))
@@ -176,10 +189,11 @@ pub async fn get_tree_page(call: &mut Call) -> HandlerResult {
     }
     let offset = call.open_cursor(query.cursor.as_deref())?.map_or(0, u64::from_le_bytes);
     let tag = find_tag(call, name).await?;
-    let build_page = async |call: &mut Call| build_tag_page(call, &scope, &tag, offset).await;
-    reply_page(
-        read_cached_page(call, (&scope, PageSource::Tag(tag.0.id, offset)), build_page).await?,
-    )
+    let build_page =
+        async |call: &mut Call| Ok((build_tag_page(call, &scope, &tag, offset).await?, true));
+    let source =
+        PageSource::Tag(tag.0.id, offset, Timestamp::now().as_second() / TAG_PAGE_PERIOD_S);
+    reply_page(read_cached_page(call, (&scope, source), build_page).await?)
 }
 
 pub async fn get_tree_files(call: &mut Call) -> HandlerResult {

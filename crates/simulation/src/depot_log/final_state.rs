@@ -71,7 +71,8 @@ impl FinalLog<'_> {
 
     /// With right clocks a change has a time from its stamp to its acknowledgement, unless the
     /// previous number has a later one, or another site has closed the time. A retried save may
-    /// have the stamp of any attempt: the leader may know only a later one, or one that is erased.
+    /// have the stamp of any attempt: the leader may know only a later one, or one that is erased
+    /// or replaced by a forced one. The previous number or a closed time may then have raised it.
     fn has_true_time(&self, history: &History, change: &NumberedChange, previous_us: i64) -> bool {
         let version = self.versions[&change.id][0];
         let depot = &history.log.depots[version.entry.path.get_depot()];
@@ -88,6 +89,9 @@ impl FinalLog<'_> {
         let earliest_us = match version.authored_time_us {
             // An import may be dated in the future.
             Some(time_us) if time_us > version.stamp.time_us as i64 => i64::MIN,
+            None if is_retried && (change.time_us == previous_us || closing_sites.is_some()) => {
+                history.get_first_attempt_time_us(change.id)
+            }
             _ => version.get_time_us(),
         };
         change.time_us >= earliest_us

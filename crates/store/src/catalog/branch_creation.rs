@@ -11,6 +11,7 @@ use deltastore_model::{
     Branch, BranchRequest, Error, ErrorCode, Lock, LogHead, Name, NumberedBranch, Partition,
     PathRange, SourceTree,
 };
+use serde::{Deserialize, Serialize};
 
 use super::branches::StoredBranch;
 use super::defects::{DefectMarker, SHORT_PATH_BYTES_MAX, TreeCheck};
@@ -30,7 +31,20 @@ pub enum BranchPlan {
         branch: NumberedBranch,
         is_own: bool,
     },
-    Refuse(Error),
+    Refuse(BranchRefusal),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchRefusal {
+    pub error: Error,
+    /// Whether the destination is taken, so that no later log can accept the request either.
+    pub is_permanent: bool,
+}
+
+impl From<Error> for BranchRefusal {
+    fn from(error: Error) -> Self {
+        Self { error, is_permanent: false }
+    }
 }
 
 /// The lookups for a branch that the log accepts.
@@ -38,13 +52,13 @@ pub(super) struct PreparedBranch {
     stored: StoredBranch,
 }
 
-fn create_refusal(message: String) -> Error {
-    ErrorCode::InvalidRequest.with_message(message)
+fn refuse_destination(message: String) -> BranchRefusal {
+    BranchRefusal { error: ErrorCode::InvalidRequest.with_message(message), is_permanent: true }
 }
 
-fn describe_overlap(request_destination: &str, other: &NumberedBranch) -> Error {
+fn describe_overlap(request_destination: &str, other: &NumberedBranch) -> BranchRefusal {
     let Branch { source, destination, .. } = &other.branch;
-    create_refusal(format!(
+    refuse_destination(format!(
         "destination={request_destination:?} overlaps the branch {destination:?}, which was created \
          from source={:?} at change {}; choose another",
         source.directory, source.number
@@ -66,14 +80,14 @@ impl Tables {
     }
 
     /// Returns why the applied entries leave no room for `branch`.
-    fn find_destination_refusal(&self, branch: &Branch) -> Result<Option<Error>> {
+    fn find_destination_refusal(&self, branch: &Branch) -> Result<Option<BranchRefusal>> {
         let (name, directory) = (branch.destination.as_str(), branch.get_folded_destination());
         if let Some(other) = self.list_branches(&PathRange::for_prefix(&directory)).first() {
             return Ok(Some(describe_overlap(name, &other.record)));
         }
         let last_row = self.get_last_number_row(branch.destination.get_depot())?;
         if self.has_own_file(&directory, Some(&last_row))? {
-            return Ok(Some(create_refusal(format!(
+            return Ok(Some(refuse_destination(format!(
                 "destination={name:?} has history, which `deltastore ls --deleted` lists; choose \
                  another"
             ))));
@@ -84,7 +98,7 @@ impl Tables {
                 return Ok(Some(ErrorCode::Locked.with_message(format!(
                     "no branch was created, because path={:?} is locked by {}; wait for the release",
                     lock.path, lock.owner.user
-                ))));
+                )).into()));
             }
         }
         Ok(None)
@@ -114,7 +128,7 @@ impl Tables {
         if !TreeReader::new(self).has_live_file(&range, row)? {
             let directory = &branch.source.directory;
             let message = format!("source={directory:?} has no file at change {number}");
-            return Ok(Some(create_refusal(message)));
+            return Ok(Some(ErrorCode::InvalidRequest.with_message(message)));
         }
         let suffix_bytes_max = PATH_BYTES_MAX.saturating_sub(branch.destination.as_str().len() + 1);
         let check = TreeCheck {
@@ -169,7 +183,7 @@ impl Transaction<'_> {
         let PreparedBranch { mut stored } = prepared;
         let NumberedBranch { branch, id, time_us, .. } = &stored.record;
         let (depot, address) = (branch.destination.get_depot(), addresses.start);
-        let row = self.append_number(depot, *id, address..address + 1, *time_us);
+        let row = self.append_number(depot, (*id, 0), address..address + 1, *time_us);
         (stored.record.number, stored.record.time_us) = (row.number, row.time_us);
         stored.addresses = addresses;
         self.batch.put(&keys::create_branch_key(address), &encode_value(&stored));
@@ -206,11 +220,11 @@ impl Catalog {
             let number = request.number.unwrap_or_default();
             let message =
                 format!("depot={depot:?} has no change={number}; see `deltastore changes`");
-            return Ok(BranchPlan::Refuse(ErrorCode::NotFound.with_message(message)));
+            return Ok(BranchPlan::Refuse(ErrorCode::NotFound.with_message(message).into()));
         };
         let branch = request.create_branch(row.number, row.digest);
         let refusal = match tables.find_destination_refusal(&branch)? {
-            None => tables.find_source_refusal(&branch, &row)?,
+            None => tables.find_source_refusal(&branch, &row)?.map(Into::into),
             refusal => refusal,
         };
         Ok(refusal.map_or(BranchPlan::Create(branch), BranchPlan::Refuse))

@@ -20,8 +20,9 @@ pub(super) const LOSS_KEY: &[u8] = b"L";
 pub(super) const PARTITION_COUNT_KEY: &[u8] = b"P";
 /// -> the address before which all records have format 1.
 pub(super) const BACKLOG_END_KEY: &[u8] = b"U";
-/// -> nothing, once the log has a session of format 3. An index without it lacks the file ids.
+/// -> `INDEX_REVISION`, once the log has a session of format 3. Any other index is rebuilt.
 pub(super) const FORMAT_3_KEY: &[u8] = b"X";
+pub(super) const INDEX_REVISION: &[u8] = &[1];
 pub(super) const RESTAMP_TABLE: &[u8] = b"R";
 pub(super) const SESSION_START_TABLE: &[u8] = b"s";
 pub(super) const BRANCH_TABLE: &[u8] = b"b";
@@ -192,6 +193,16 @@ pub(super) fn create_change_number_key(change_address: u64) -> IndexBytes {
 /// -> the `NumberRow`. The number has the encoding of an address.
 pub(super) fn create_number_key(depot: &str, number: ChangeNumber) -> IndexBytes {
     concatenate(&[b"n", depot.as_bytes(), b"/", &encode_address(number)])
+}
+
+/// -> what restamps add to the stamp digests from `number` on. A depot's keys are in descending order.
+pub(super) fn create_correction_key(depot: &str, number: ChangeNumber) -> IndexBytes {
+    concatenate(&[
+        b"r",
+        depot.as_bytes(),
+        b"/",
+        &encode_address(ADDRESS_MAX.saturating_sub(number)),
+    ])
 }
 
 /// -> nothing, for each number whose change is marked as incomplete.

@@ -10,6 +10,7 @@ use deltastore_model::{
 use serde::{Deserialize, Serialize};
 
 use super::depot_log::{Transaction, encode_value};
+use super::stamp_digests::{StampDigest, compute_stamp_digest};
 use super::tables::Tables;
 use super::{Catalog, keys};
 use crate::index::IndexBytes;
@@ -25,6 +26,8 @@ pub(super) struct NumberRow {
     pub as_of: u64,
     pub time_us: i64,
     pub digest: LogDigest,
+    /// Without later restamps; see `Tables::get_tree_digests`.
+    pub stamp_digest: StampDigest,
 }
 
 impl NumberRow {
@@ -35,14 +38,17 @@ impl NumberRow {
             self.as_of - self.change_address,
             self.time_us,
             self.digest,
+            self.stamp_digest.to_le_bytes(),
         ))
     }
 
     fn parse_entry(key: &[u8], fields: &[u8]) -> Option<Self> {
-        let (change_address, distance, time_us, digest) = postcard::from_bytes(fields).ok()?;
+        let (change_address, distance, time_us, digest, stamp_bytes) =
+            postcard::from_bytes(fields).ok()?;
+        let stamp_digest = StampDigest::from_le_bytes(stamp_bytes);
         let (number, as_of) =
             (keys::parse_trailing_address(key)?, u64::checked_add(change_address, distance)?);
-        Some(Self { number, change_address, as_of, time_us, digest })
+        Some(Self { number, change_address, as_of, time_us, digest, stamp_digest })
     }
 }
 
@@ -107,6 +113,7 @@ pub(super) struct LocatedChange {
     pub first_path: FilePath,
     pub address: u64,
     last_version_address: u64,
+    stamp_digest: StampDigest,
     is_incomplete: bool,
     operation_mark: Option<OperationMark>,
     merge: Option<Box<BranchMerge>>,
@@ -125,7 +132,7 @@ impl Transaction<'_> {
     pub(super) fn append_number(
         &mut self,
         depot: &str,
-        id: ChangeId,
+        (id, stamp_digest): (ChangeId, StampDigest),
         addresses: Range<u64>,
         time_us: i64,
     ) -> NumberRow {
@@ -138,6 +145,7 @@ impl Transaction<'_> {
             as_of: last.as_of.max(addresses.end),
             time_us,
             digest: last.digest.include_change(id, time_us),
+            stamp_digest: last.stamp_digest ^ stamp_digest,
         };
         (*last, *open_time_us) = (row, Some(time_us));
         self.batch.put(&keys::create_number_key(depot, number), &row.encode_fields());
@@ -161,7 +169,7 @@ impl Transaction<'_> {
         let depot = change.first_path.get_depot();
         self.load_depot(depot)?;
         let addresses = change.address..change.last_version_address + 1;
-        let row = self.append_number(depot, change.id, addresses, time_us);
+        let row = self.append_number(depot, (change.id, change.stamp_digest), addresses, time_us);
         self.batch.put_unordered(&change_key, &encode_value(&row.number));
         if let Some(merge) = &change.merge {
             self.put_merge(merge, row.number);
@@ -214,6 +222,7 @@ impl Tables {
                 first_path,
                 address: first.address,
                 last_version_address,
+                stamp_digest: compute_stamp_digest(id, &self.get_stamp(&first)?),
                 is_incomplete,
                 merge: self.require(first.header.parse_merge())?,
                 operation_mark: self.read_operation_mark(&first)?,
@@ -226,14 +235,8 @@ impl Tables {
         self.get_value(&keys::create_change_number_key(change_address))
     }
 
-    fn decode_depot_state(&self, bytes: &[u8]) -> Result<DepotState> {
-        // Releases through 0.3.1 wrote neither of the last two fields, whose defaults are one zero each.
-        self.decode_value(&[bytes, &[0; 2]].concat())
-    }
-
     pub(super) fn get_depot_state(&self, depot: &str) -> Result<DepotState> {
-        let bytes = self.index.get(&keys::create_depot_key(depot))?;
-        bytes.map_or_else(|| Ok(DepotState::default()), |bytes| self.decode_depot_state(&bytes))
+        Ok(self.get_value(&keys::create_depot_key(depot))?.unwrap_or_default())
     }
 
     /// Returns the first row from `number` on, which must not exceed the last.
@@ -381,7 +384,10 @@ impl Catalog {
         let mut numbers = BTreeMap::new();
         for (key, value) in tables.index.scan_prefix(keys::DEPOT_TABLE, usize::MAX)? {
             let depot = tables.require(str::from_utf8(&key[keys::DEPOT_TABLE.len()..]).ok())?;
-            numbers.insert(depot.into(), tables.decode_depot_state(&value)?.get_next_number() - 1);
+            numbers.insert(
+                depot.into(),
+                tables.decode_value::<DepotState>(&value)?.get_next_number() - 1,
+            );
         }
         Ok(numbers)
     }

@@ -50,7 +50,8 @@ impl Writer<'_> {
         } else if partition_count.is_some_and(|count| count != self.catalog.timelines.len() as u64)
         {
             "partition_count has changed"
-        } else if tables.index.get_log_end() > 0 && tables.index.get(keys::FORMAT_3_KEY)?.is_none()
+        } else if tables.index.get_log_end() > 0
+            && tables.index.get(keys::FORMAT_3_KEY)?.as_deref() != Some(keys::INDEX_REVISION)
         {
             "the index is of an earlier format"
         } else {

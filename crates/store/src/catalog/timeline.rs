@@ -73,16 +73,16 @@ pub(super) struct Item {
     digest: u128,
 }
 
+pub(super) fn compute_change_digest(id: ChangeId, stamp: &Stamp) -> u128 {
+    let mut input = smallvec::SmallVec::<[u8; 64]>::from_slice(&id.0);
+    input.extend_from_slice(stamp.site.as_bytes());
+    input.extend(stamp.is_forced.then_some(0));
+    xxh3_128_with_seed(&input, stamp.time_us)
+}
+
 impl Item {
     pub fn new(change_address: u64, id: ChangeId, stamp: &Stamp) -> Self {
-        let mut input = smallvec::SmallVec::<[u8; 64]>::from_slice(&id.0);
-        input.extend_from_slice(stamp.site.as_bytes());
-        input.extend(stamp.is_forced.then_some(0));
-        Self {
-            time_us: stamp.time_us,
-            change_address,
-            digest: xxh3_128_with_seed(&input, stamp.time_us),
-        }
+        Self { time_us: stamp.time_us, change_address, digest: compute_change_digest(id, stamp) }
     }
 }
 

@@ -15,6 +15,7 @@ use super::defects::{DefectMarker, DefectMarks, SHORT_PATH_BYTES_MAX};
 use super::file_ids::put_file_ids;
 use super::file_state::{FileState, Head, OlderHeads};
 use super::record::{ChangeLocation, FORMAT_VERSION, encode_session, encode_stamp};
+use super::stamp_digests::compute_stamp_digest;
 use super::tables::{Lookup, StoredVersion, Tables};
 use super::timeline::{Item, Timeline};
 use super::trees::TreeReader;
@@ -241,9 +242,14 @@ impl Writer<'_> {
         let mut batch =
             timeline.plan_removal(tables, Item::new(change.address, change.id, &change.stamp))?;
         let partition = self.catalog.get_partition(change.path.get_depot());
-        // A change of the backlog may move to a time that its cursor has passed.
-        if tables.get_change_number(change.address)?.is_none() {
-            tables.enqueue_change(partition, change.address, &mut batch);
+        match tables.get_change_number(change.address)? {
+            // A change of the backlog may move to a time that its cursor has passed.
+            None => tables.enqueue_change(partition, change.address, &mut batch),
+            Some(number) => {
+                let [old, new] = [&change.stamp, stamp].map(|s| compute_stamp_digest(change.id, s));
+                let position = (change.path.get_depot(), number);
+                tables.correct_stamp_digests(position, old ^ new, &mut batch)?;
+            }
         }
         let log_end = append()?;
         let mut value = Vec::new();
@@ -266,7 +272,7 @@ impl Writer<'_> {
     pub fn commit_session(&self, format_version: u64, session: u64, address: u64, log_end: u64) {
         let mut batch = IndexBatch::default();
         if format_version >= 3 {
-            batch.put(keys::FORMAT_3_KEY, &[]);
+            batch.put(keys::FORMAT_3_KEY, keys::INDEX_REVISION);
         }
         batch.put(&keys::create_session_key(session), &keys::encode_number(address));
         batch.put(&keys::create_session_start_key(address), &[]);

@@ -57,7 +57,7 @@ fn plan_operation(catalog: &Catalog, request: &BranchRequest) -> LogOperation {
 
 fn get_refusal(catalog: &Catalog, request: &BranchRequest) -> deltastore_model::Error {
     match catalog.plan_branch(request).unwrap() {
-        BranchPlan::Refuse(error) => error,
+        BranchPlan::Refuse(refusal) => refusal.error,
         plan => panic!("{plan:?}"),
     }
 }

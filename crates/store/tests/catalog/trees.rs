@@ -192,3 +192,39 @@ fn small_answers_take_one_page_in_a_large_depot() {
         assert_eq!((page.changes.len(), page.remaining.is_empty()), (4, true));
     }
 }
+
+#[test]
+fn stamp_digest_of_a_number_depends_only_on_the_stamps_up_to_it() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let (mut records, disk) = (generate_history(random), MemoryDisk::new(0));
+    let create_replica = |disk: &MemoryDisk, records: &[ChangeRecord], random: &mut StdRng| {
+        let catalog = open_catalog(disk, 1);
+        apply_shuffled(&catalog, records, random);
+        number_changes(&catalog, records);
+        catalog
+    };
+    let list_digests = |catalog: &Catalog| {
+        Vec::from_iter((0..=60).map(|number| catalog.get_tree_digests("d", number).unwrap()))
+    };
+    let catalog = create_replica(&disk, &records, random);
+    for _ in 0..40 {
+        let (index, before) = (random.random_range(1..60), list_digests(&catalog));
+        let stamp = &mut records[index].stamp;
+        match stamp.is_forced {
+            false => stamp.is_forced = true,
+            true => stamp.site = format!("A{}", stamp.site.replace('a', "")).into(),
+        }
+        let Applied::Stored(stamp) = catalog.apply_change(&records[index]).unwrap() else {
+            panic!()
+        };
+        let is_lowered = stamp == records[index].stamp;
+        records[index].stamp = stamp;
+        let after = list_digests(&catalog);
+        assert!((0..=60).all(|n| (before[n] != after[n]) == (is_lowered && n > index)));
+        assert_eq!(after, list_digests(&create_replica(&MemoryDisk::new(0), &records, random)));
+    }
+    let expected = list_digests(&catalog);
+    catalog.sync().unwrap();
+    drop(catalog);
+    assert_eq!(list_digests(&open_catalog(&disk, 2)), expected);
+}

@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 use super::deletions::KnownDeletions;
 use super::reader::{LoadedHead, SCAN_COUNT, TreeHead, TreeReader};
 use crate::Result;
-use crate::catalog::Catalog;
 use crate::catalog::files::File;
 use crate::catalog::numbers::NumberRow;
+use crate::catalog::{Catalog, TreeDigests};
 
 /// A page ends after this many files, changes and entries were examined, selected or not.
 const PAGE_STEP_COUNT_MAX: usize = 32_768;
@@ -69,6 +69,8 @@ pub struct ComparisonPage {
     pub files: Vec<ComparedFile>,
     pub changes: ChangeTable,
     pub next_cursor: Option<ComparisonCursor>,
+    /// Those of the higher number, before any file was read.
+    pub digests: TreeDigests,
 }
 
 struct Comparison<'a> {
@@ -329,13 +331,14 @@ impl Catalog {
             }
             _ => vec![range],
         };
+        let digests = tables.get_tree_digests(depot, from.max(to))?;
         let mut comparison = Comparison {
             reader: TreeReader::new(tables),
             depot,
             ranges: &ranges,
             rows: [low?, high?],
             limit: query.limit.max(1),
-            page: ComparisonPage::default(),
+            page: ComparisonPage { digests, ..Default::default() },
             byte_count: 0,
             step_count: 0,
         };
