@@ -392,10 +392,6 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         ["delta_does_not_deepen_a_chain_that_is_full_only_at_its_receiver"],
         [(CONFIRMATION, "if !staged.fits_on_base() ||", "if")],
     ),
-    "one-site-commits-a-forwarded-delta": (
-        ["forwarded_delta_is_stored_at_its_own_site_if_another_loses_it_before_the_commit"],
-        [("cluster/src/save/rounds.rs", "(delivery, required_sites)", "(delivery, [].into())")],
-    ),
     "no-deferred-rebuild": (
         [
             "one_other_site_rebuilds_the_content_after_a_restart",

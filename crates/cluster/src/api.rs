@@ -79,13 +79,11 @@ pub struct StageRequest {
     pub upload: Upload,
 }
 
-/// Proof that a content is stored. It must be authenticated when it passes through a client.
+/// Proof that this site holds a content. It must be authenticated when it passes through a client.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagedContent {
     pub(crate) name: ContentName,
-    /// That of the local holder, or else `forwarded_receipts` has those of two other sites.
-    pub(crate) receipt: Option<Receipt>,
-    pub(crate) forwarded_receipts: Vec<Receipt>,
+    pub(crate) receipt: Receipt,
     pub(crate) copied_from: Option<CopySource>,
     /// Whether the storage key is that of a `StorageBase`.
     pub(crate) has_base: bool,

@@ -278,7 +278,7 @@ impl World {
                 let were_disks_intact = disk_fault_count.is_multiple_of(2)
                     && disk_fault_count == self.disk_fault_count.load(Ordering::Relaxed);
                 if were_disks_intact && draw_bool(self.inspection_probability) {
-                    self.check_durable_copies(versions, &history.purges);
+                    self.check_durable_copies(&machine.site, versions, &history.purges);
                 }
             }
             Err(error) if error.code == ErrorCode::OutcomeUnknown => count_event("saves unknown"),

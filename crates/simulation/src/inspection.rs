@@ -116,11 +116,19 @@ impl World {
         }
     }
 
-    pub(crate) fn check_durable_copies(&self, versions: &[Version], purges: &PurgeHistory) {
+    /// Checks that `origin` and another site have synced `versions`.
+    pub(crate) fn check_durable_copies(
+        &self,
+        origin: &Name,
+        versions: &[Version],
+        purges: &PurgeHistory,
+    ) {
         count_event("durability checks");
-        if self.find_holding_sites(versions, purges).len() < 2 {
+        let sites = self.find_holding_sites(versions, purges);
+        if sites.len() < 2 || !sites.contains(origin) {
+            let index = &versions[0].message;
             let message =
-                format!("intent={} is synced at fewer than two sites", versions[0].message);
+                format!("intent={index} of site={origin} is synced only at sites={sites:?}");
             report_violation(Checker::Durability, message);
         }
     }

@@ -58,7 +58,6 @@ pub mod request_kind {
     pub const EXPORT_CONTENTS: u8 = 33;
     pub const SCAN_CONTENTS: u8 = 38;
     pub const REPLICATE: u8 = 40;
-    pub const COMMIT_AT_SITE: u8 = 41;
     pub const READ_CHUNK: u8 = 43;
     pub const ANNOUNCE_TERM: u8 = 45;
     pub const GET_TERM: u8 = 46;

@@ -24,20 +24,11 @@ pub(super) struct HeldContent {
     pub name: ContentName,
     /// `None` until a holder has acknowledged it.
     pub receipt: Option<Receipt>,
-    /// Those of two other sites, if they hold the content in place of this one.
-    pub forwarded_receipts: Vec<Receipt>,
     /// Whether an earlier version has this content, so that other sites probably hold it.
     pub is_copy: bool,
     /// Whether an earlier request stored it, and the user can stage it again.
     pub is_staged: bool,
     pub transfer: Option<(Transfer, Arc<PayloadLease>)>,
-}
-
-impl HeldContent {
-    /// Returns the receipt of a node that other holders can fetch the content from.
-    pub fn get_source(&self) -> Option<Receipt> {
-        self.receipt.as_ref().or(self.forwarded_receipts.first()).cloned()
-    }
 }
 
 /// Drives the saves that arrive at this node.

@@ -10,7 +10,6 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
 
 use super::coordinator::{HeldContent, SaveCoordinator};
-use super::forwarding::find_site_receipt;
 use super::participant::{CommitAtSite, Replicate, WINDOW_KIB, collect_distinct};
 use crate::content::{BULK_BYTES_MIN, ExportItem, Payload, PayloadLease, Transfer};
 use crate::rpc::{Failure, Outcome, Peer, View};
@@ -96,9 +95,7 @@ impl SaveCoordinator {
     ) -> Outcome<Vec<Receipt>> {
         let Delivery { view, record, contents, tracker, .. } = &delivery;
         let site = view.layout.find_site(&site_name).ok_or(Failure::Absent)?;
-        if let [held] = &contents[..]
-            && held.forwarded_receipts.is_empty()
-        {
+        if let [held] = &contents[..] {
             let (request, _lease) =
                 self.create_request(&delivery, held, Some(record.clone())).await;
             let replicate = |peer: Arc<Peer>| {
@@ -158,13 +155,6 @@ impl SaveCoordinator {
         if contents.len() > WINDOW_LENGTH {
             receipts = self.acknowledge_copies(view, site, contents.iter().collect()).await;
         }
-        let mut origin_receipts = Vec::new();
-        for held in contents.iter() {
-            let own = find_site_receipt(view, held, &site.name);
-            receipts.extend(own.map(|receipt| (held.name.get_id(), receipt.clone())));
-            let others = held.receipt.iter().chain(&held.forwarded_receipts);
-            origin_receipts.extend(others.filter(|&receipt| Some(receipt) != own));
-        }
         let mut stages = plan_stages(contents);
         for indexes in &mut stages {
             indexes.retain(|&index| !receipts.contains_key(&contents[index].name.get_id()));
@@ -173,7 +163,7 @@ impl SaveCoordinator {
             record: self.replicator.refer_to_record(view, record),
             stages: Vec::new(),
             receipts: receipts.into_iter().map(|(id, receipt)| (receipt, id)).collect(),
-            origin_receipts: collect_distinct(origin_receipts.into_iter()),
+            origin_receipts: collect_distinct(contents.iter().flat_map(|held| &held.receipt)),
         };
         for (height, indexes) in stages.into_iter().enumerate().rev() {
             let deliveries = stream::iter(indexes).map(|index| deliver(index, height > 0));
@@ -209,7 +199,14 @@ impl SaveCoordinator {
         };
         let HeldContent { partition, name, .. } = *held;
         (
-            Replicate { partition, name, source: held.get_source(), transfer, record, is_optional },
+            Replicate {
+                partition,
+                name,
+                source: held.receipt.clone(),
+                transfer,
+                record,
+                is_optional,
+            },
             lease,
         )
     }

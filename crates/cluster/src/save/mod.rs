@@ -4,7 +4,6 @@
 mod coordinator;
 mod copies;
 mod delivery;
-mod forwarding;
 mod id_secret;
 mod participant;
 mod prepare;

@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeRecord, Content, ContentHash, Partition, Site, StorageKey};
+use deltastore_model::{
+    ChangeRecord, Content, ContentHash, ErrorCode, Partition, Site, StorageKey,
+};
 use deltastore_store::{Announcement, ContentInput, Encoded, InsertRequest, Inserted, Origin};
 use derive_new::new;
 use futures::future::join_all;
@@ -31,7 +33,7 @@ pub(super) const WINDOW_KIB: u32 = 64 << 10;
 const INCOMING_COUNT_MAX: u64 = 16_384;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Stores a user's upload at a holder. The reply is `None` if that declines it.
+/// Stores a user's upload at a local holder.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StoreContent {
     pub partition: Partition,
@@ -44,10 +46,8 @@ pub(crate) struct StoreContent {
     /// `Some(base)` if the payload is an encoding.
     pub encoding_base: Option<Option<ContentHash>>,
     pub returns_transfer: bool,
-    /// Whether the holder may decline a delta whose base would have to cross the WAN, or is unreachable.
-    pub may_decline: bool,
-    /// Whether the holder is at another site than the user, and so passes nothing on.
-    pub is_forwarded: bool,
+    /// See `Upload`.
+    pub can_resend: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +61,7 @@ pub(crate) struct StoredContent {
 
 impl Request for StoreContent {
     type Handler = SaveParticipant;
-    type Reply = Option<StoredContent>;
+    type Reply = StoredContent;
 
     fn is_bulk(&self) -> bool {
         self.payload.get_inline_bytes() >= BULK_BYTES_MIN
@@ -84,12 +84,12 @@ impl Request for StoreContent {
             && let Some(upload) = self.convert_push(received)
         {
             match Box::pin(self.store_upload(participant, view, start, upload)).await {
-                Ok(stored) => return Ok(Some(stored)),
+                Ok(stored) => return Ok(stored),
                 Err(failure) => tracing::debug!(%failure, "a pushed upload was not stored"),
             }
         }
         participant.executor.admit_step(SaveStep::Insert, self.get_job_bytes())?;
-        if let Some(parent) = parent.filter(|_| !self.is_forwarded) {
+        if let Some(parent) = parent {
             let is_delta = self.encoding_base.flatten().is_some();
             let base_use = if is_delta { BaseUse::Checksum } else { BaseUse::Rebuild };
             participant.holder.request_preloads(view, key, parent, base_use);
@@ -107,17 +107,10 @@ impl Request for StoreContent {
         };
         match (self.store_upload(participant, view, start, create_upload()).await, parent) {
             (Err(Failure::MissingBase), Some(content)) => {
-                if !Box::pin(self.obtain_base(participant, view, content)).await? {
-                    if let (Some(hash), ContentInput::Encoded(delta)) = (expected_hash, &input) {
-                        participant.exporter.keep_client_delta((key, hash), delta.clone());
-                    }
-                    return Ok(None);
-                }
-                Box::pin(self.store_upload(participant, view, start, create_upload()))
-                    .await
-                    .map(Some)
+                Box::pin(self.obtain_base(participant, view, content, &input)).await?;
+                Box::pin(self.store_upload(participant, view, start, create_upload())).await
             }
-            (outcome, _) => outcome.map(Some),
+            (outcome, _) => outcome,
         }
     }
 }
@@ -136,26 +129,34 @@ impl StoreContent {
         self.size.max(self.parent.map_or(0, |parent| parent.size))
     }
 
-    /// Makes this node hold `base`, or returns false to decline the upload.
+    /// Makes this node hold `base`. If that would take a snapshot from another site, it asks the user
+    /// for the whole content, which crosses only the LAN. The other sites then get the delta `input`.
     async fn obtain_base(
         &self,
         participant: &SaveParticipant,
         view: &Arc<View>,
         base: Content,
-    ) -> Outcome<bool> {
+        input: &ContentInput,
+    ) -> Outcome<()> {
         let name = ContentName { key: self.key, content: base, parent: None };
-        let edit = ContentName {
-            content: Content { size: self.size, ..base },
-            parent: Some(base.hash),
-            ..name
+        let obtain = participant.fetcher.obtain_content(name, None, None);
+        let (true, Some(hash), ContentInput::Encoded(delta)) =
+            (self.can_resend, self.expected_hash, input)
+        else {
+            return obtain.await;
         };
-        if self.may_decline && participant.fallback.needs_remote_snapshot(view, edit).await {
-            return Ok(false);
+        let content = Content { hash, size: self.size };
+        let edit = ContentName { content, parent: Some(base.hash), ..name };
+        if !participant.fallback.needs_remote_snapshot(view, edit).await {
+            match obtain.await {
+                Err(Failure::Absent) => {}
+                outcome => return outcome,
+            }
         }
-        match participant.fetcher.obtain_content(name, None, None).await {
-            Err(Failure::Absent) if self.may_decline => Ok(false),
-            outcome => outcome.map(|()| true),
-        }
+        participant.exporter.keep_client_delta(edit.get_id(), delta.clone());
+        let message =
+            "no reachable node of this site holds the base of this delta; send the whole content";
+        Err(ErrorCode::InvalidRequest.with_message(message).into())
     }
 
     /// Returns `None` if the push was planned for another save, or has encoded other bytes.
@@ -179,10 +180,9 @@ impl StoreContent {
     ) -> Outcome<StoredContent> {
         let (key, parent, view) = (self.key, self.parent.map(|parent| parent.hash), view.clone());
         // The other contents of its change may take all space in the message of the record.
-        let pushed_bytes_min = match (self.is_forwarded, self.returns_transfer) {
-            (true, _) => u64::MAX,
-            (false, true) => participant.inline_bytes_max as u64 + 1,
-            (false, false) => BULK_BYTES_MIN.min(participant.inline_bytes_max as u64 + 1),
+        let pushed_bytes_min = match self.returns_transfer {
+            true => participant.inline_bytes_max as u64 + 1,
+            false => BULK_BYTES_MIN.min(participant.inline_bytes_max as u64 + 1),
         };
         let insert = move |participant: &SaveParticipant| {
             participant.insert_and_push(&view, key, parent, upload, pushed_bytes_min)

@@ -25,9 +25,7 @@ use crate::api::{
 };
 use crate::content::{ContentName, PushPlan, PushedUpload, UploadStream};
 use crate::replication::ENTRY_WORK_BYTES;
-use crate::rpc::{
-    Failure, Outcome, REQUEST_TIMEOUT, compute_transfer_timeout, retry_until, run_until,
-};
+use crate::rpc::{REQUEST_TIMEOUT, compute_transfer_timeout, retry_until};
 
 /// Uploads of one request that are stored at a time. They share syncs.
 const STORE_CONCURRENCY: usize = 256;
@@ -402,7 +400,6 @@ impl SaveCoordinator {
                 partition,
                 name: ContentName { key, content, parent: None },
                 receipt: None,
-                forwarded_receipts: Vec::new(),
                 is_copy: true,
                 is_staged: matches!(source, EntrySource::Base(_)),
                 transfer: None,
@@ -427,25 +424,17 @@ impl SaveCoordinator {
     fn lease_content(
         self: &Arc<Self>,
         partition: Partition,
-        StagedContent { name, receipt, forwarded_receipts, transfer, .. }: StagedContent,
+        StagedContent { name, receipt, transfer, .. }: StagedContent,
         is_staged: bool,
     ) -> HeldContent {
         let transfer = transfer.map(|transfer| {
             let lease = Arc::new(self.payloads.lease_payload(&transfer.payload));
             (*transfer, lease)
         });
-        HeldContent {
-            partition,
-            name,
-            receipt,
-            forwarded_receipts,
-            is_copy: false,
-            is_staged,
-            transfer,
-        }
+        HeldContent { partition, name, receipt: Some(receipt), is_copy: false, is_staged, transfer }
     }
 
-    /// Stores `upload` at the first local holder that can take it, or else forwards it.
+    /// Stores `upload` at the first local holder that can take it.
     async fn store_upload(
         self: &Arc<Self>,
         upload: Upload,
@@ -481,7 +470,7 @@ impl SaveCoordinator {
         let (payload, _lease) = match upload.stream.and_then(|stream| stream.finish_upload(&blob)) {
             Some(pushed) => pushed,
             None => {
-                let payload = self.payloads.publish_blob(blob.clone())?;
+                let payload = self.payloads.publish_blob(blob)?;
                 (payload.clone(), self.payloads.lease_payload(&payload))
             }
         };
@@ -495,38 +484,9 @@ impl SaveCoordinator {
             payload,
             encoding_base,
             returns_transfer,
-            may_decline: true,
-            is_forwarded: false,
+            can_resend: upload.can_resend,
         };
-        let deadline = compute_deadline(start_time, work_bytes);
-        let create_staged = |content, receipt, forwarded_receipts, transfer| {
-            let name = ContentName { key, content, parent: parent_hash };
-            let (copied_from, has_base) = (None, false);
-            StagedContent { name, receipt, forwarded_receipts, copied_from, has_base, transfer }
-        };
-        let mut stored = self.store_locally(&request, deadline).await?;
-        if stored.is_none() {
-            match run_until(deadline, Box::pin(self.forward_delta(&request, blob))).await {
-                Ok((content, receipts)) => return Ok(create_staged(content, None, receipts, None)),
-                Err(failure) => tracing::debug!(%failure, "a delta was not forwarded"),
-            }
-            // The whole content crosses only the LAN, and the other sites then get this delta.
-            if upload.can_resend && expected_hash.is_some() {
-                let message = "no reachable node of this site holds the base of this delta; send the whole content";
-                return refuse(message.into());
-            }
-            let request = StoreContent { may_decline: false, ..request };
-            stored = Box::pin(self.store_locally(&request, deadline)).await?;
-        }
-        let StoredContent { content, receipt, transfer } = stored.ok_or(Failure::Absent)?;
-        Ok(create_staged(content, Some(receipt), Vec::new(), transfer.map(Box::new)))
-    }
-
-    async fn store_locally(
-        &self,
-        request: &StoreContent,
-        deadline: Instant,
-    ) -> Outcome<Option<StoredContent>> {
+        let request = &request;
         let store = |_| {
             let view = self.rpc.get_view();
             let holders = view.get_holders(view.get_site(), request.key);
@@ -534,7 +494,11 @@ impl SaveCoordinator {
                 self.rpc.call_peer(&view, &peer, request.clone())
             })
         };
-        retry_until(deadline, store).await
+        let StoredContent { content, receipt, transfer } =
+            retry_until(compute_deadline(start_time, work_bytes), store).await?;
+        let (name, transfer) =
+            (ContentName { key, content, parent: parent_hash }, transfer.map(Box::new));
+        Ok(StagedContent { name, receipt, copied_from: None, has_base: false, transfer })
     }
 }
 

@@ -1,21 +1,19 @@
 //! The origin's side of a commit. A round reads the local generations, commits at another site,
 //! commits locally and confirms the local holders, all in one epoch. A failed round is repeated whole.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::{
-    ChangeRecord, Error, ErrorCode, FilePath, Name, Partition, Result, SiteState, VersionId,
+    ChangeRecord, Error, ErrorCode, FilePath, Partition, Result, SiteState, VersionId,
 };
-use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::coordinator::{HeldContent, SaveCoordinator};
 use super::delivery::{CommitTracker, Delivery};
-use super::forwarding::list_required_sites;
 use super::participant::{Replicate, is_reachable};
 use crate::api::SavedVersion;
 use crate::content::ContentId;
@@ -100,16 +98,10 @@ impl SaveCoordinator {
             });
         }
         let mut held = contents.lock().clone();
-        // After any failure, this site fetches the contents that it has forwarded.
-        let required_sites = list_required_sites(&view, &held).filter(|_| !is_repeated);
-        if required_sites.is_none()
-            || held.iter().any(|held| held.is_staged || held.transfer.is_none())
-        {
-            let renew = self.renew_receipts(&view, &held, required_sites.is_some());
-            held = Arc::new(Box::pin(renew).await?);
+        if is_repeated || held.iter().any(|held| held.is_staged || held.transfer.is_none()) {
+            held = Arc::new(Box::pin(self.renew_receipts(&view, &held)).await?);
             *contents.lock() = held.clone();
         }
-        let required_sites = required_sites.unwrap_or_default();
         let _staged = self.replicator.stage_change(&view, &record.change).await;
         let age_max = if is_repeated { Duration::ZERO } else { GENERATION_AGE_MAX };
         let generations = self.replicator.read_generations(&view, partition, age_max).await?;
@@ -120,9 +112,9 @@ impl SaveCoordinator {
             record: record.clone(),
             contents: held.clone(),
             tracker: tracker.clone(),
-            is_optional: !is_repeated && required_sites.is_empty() && reachable_sites.count() > 1,
+            is_optional: !is_repeated && reachable_sites.count() > 1,
         };
-        let remote_receipts = self.deliver_to_sites(delivery, required_sites).await?;
+        let remote_receipts = self.deliver_to_first_site(delivery).await?;
         let (votes, invalid_receipts) = tokio::join!(
             biased;
             self.replicator.commit_locally(&view, record, &remote_receipts, &generations, true),
@@ -131,35 +123,21 @@ impl SaveCoordinator {
         if invalid_receipts.is_empty() { votes } else { Err(Failure::Restarted) }
     }
 
-    /// Delivers to every other site and returns the receipts once one has committed, and all
-    /// `required_sites` have. The others continue.
-    async fn deliver_to_sites(
-        self: &Arc<Self>,
-        delivery: Delivery,
-        mut required_sites: BTreeSet<Name>,
-    ) -> Outcome<Vec<Receipt>> {
+    /// Delivers to every other site and returns the receipts of the first that commits. The others
+    /// continue.
+    async fn deliver_to_first_site(self: &Arc<Self>, delivery: Delivery) -> Outcome<Vec<Receipt>> {
         let view = delivery.view.clone();
         let mut deliveries = FuturesUnordered::new();
         for site in view.get_other_active_sites() {
-            let (name, call) = (
-                site.name.clone(),
-                self.clone().deliver_to_site(delivery.clone(), site.name.clone()),
-            );
-            deliveries.push(call.map(|outcome| (name, outcome)));
+            deliveries.push(self.clone().deliver_to_site(delivery.clone(), site.name.clone()));
         }
-        let (mut receipts, mut failure) = (Vec::new(), Failure::NotReady);
-        while let Some((site, outcome)) = deliveries.next().await {
-            let is_required = required_sites.remove(&site);
+        let mut failure = Failure::NotReady;
+        while let Some(outcome) = deliveries.next().await {
             match outcome {
-                Ok(site_receipts) => {
-                    receipts.extend(site_receipts);
-                    if required_sites.is_empty() {
-                        self.continue_deliveries(&delivery, deliveries);
-                        return Ok(receipts);
-                    }
+                Ok(receipts) => {
+                    self.continue_deliveries(&delivery, deliveries);
+                    return Ok(receipts);
                 }
-                // The next round needs only one other site.
-                Err(next) if is_required => return Err(Failure::NoReply(next.to_string())),
                 // That site takes the next round, which a final failure of another would prevent.
                 Err(_) if matches!(failure, Failure::OwnerDown) => {}
                 Err(next) => failure = next,
@@ -172,19 +150,16 @@ impl SaveCoordinator {
         Err(failure)
     }
 
-    /// Returns `contents` with a valid receipt each, from another local holder where necessary. With
-    /// `keeps_forwarded`, forwarded contents stay as they are.
+    /// Returns `contents` with a valid receipt each, from another local holder where necessary.
     async fn renew_receipts(
         self: &Arc<Self>,
         view: &Arc<View>,
         contents: &[HeldContent],
-        keeps_forwarded: bool,
     ) -> Outcome<Vec<HeldContent>> {
         let invalid_receipts =
             self.holder.find_invalid_receipts(view, list_receipts(contents)).await;
         let is_valid = |held: &HeldContent| {
             held.receipt.as_ref().is_some_and(|receipt| !invalid_receipts.contains(receipt))
-                || keeps_forwarded && !held.forwarded_receipts.is_empty()
         };
         let unconfirmed = contents.iter().filter(|held| !is_valid(held)).collect();
         let mut receipts = self.acknowledge_copies(view, view.get_site(), unconfirmed).await;
@@ -205,7 +180,7 @@ impl SaveCoordinator {
         view: &Arc<View>,
         held: HeldContent,
     ) -> Outcome<HeldContent> {
-        let source = held.get_source();
+        let source = held.receipt.clone();
         let transfer = held.transfer.as_ref().map(|(transfer, _)| transfer.clone());
         let request = Replicate {
             partition: held.partition,
@@ -216,9 +191,7 @@ impl SaveCoordinator {
             is_optional: false,
         };
         match request.send_to_site(&self.rpc, view, view.get_site()).await {
-            Ok(receipt) => {
-                Ok(HeldContent { receipt: Some(receipt), forwarded_receipts: Vec::new(), ..held })
-            }
+            Ok(receipt) => Ok(HeldContent { receipt: Some(receipt), ..held }),
             Err(Failure::Absent | Failure::NotSent(_) | Failure::NoReply(_)) if held.is_staged => {
                 let hash = held.name.content.hash;
                 let message =

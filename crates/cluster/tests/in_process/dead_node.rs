@@ -216,35 +216,18 @@ async fn save_succeeds_when_the_owners_at_both_other_sites_are_down() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn save_at_this_site_forwards_the_clients_delta_to_two_other_sites() {
-    for can_resend in [true, false] {
-        let scenario = Scenario::start(&["a", "b", "c"]).await;
+async fn save_at_this_site_sends_the_clients_token_delta_and_fetches_no_base() {
+    for site_names in [&["a", "b"][..], &["a", "b", "c"]] {
+        let scenario = Scenario::start(site_names).await;
         let save = async {
-            let error = scenario.save_delta(create_content(3), true).await.unwrap_err();
+            let error = scenario.save_delta(create_content(2), true).await.unwrap_err();
             assert_eq!(error.code, ErrorCode::InvalidRequest);
-            scenario.take_wan_percent().await;
-            let version = scenario.save_delta(create_content(2), can_resend).await.unwrap();
+            let version = scenario.save_raw(&scenario.nodes[1]).await;
             assert!(scenario.take_wan_percent().await < 50);
-            assert!(scenario.nodes.iter().all(|node| node.get_status().content_bytes == 0));
-            scenario.check_reads(&version, 2).await;
-            scenario.take_wan_percent().await;
             version
         };
         scenario.check_return(&scenario.run_without_owner(save).await).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn save_with_one_other_site_sends_the_clients_token_delta_and_fetches_no_base() {
-    let scenario = Scenario::start(&["a", "b"]).await;
-    let save = async {
-        let error = scenario.save_delta(create_content(2), true).await.unwrap_err();
-        assert_eq!(error.code, ErrorCode::InvalidRequest);
-        let version = scenario.save_raw(&scenario.nodes[1]).await;
-        assert!(scenario.take_wan_percent().await < 50);
-        version
-    };
-    scenario.check_return(&scenario.run_without_owner(save).await).await;
 }
 
 #[tokio::test(start_paused = true)]

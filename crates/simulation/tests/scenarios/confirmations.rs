@@ -204,8 +204,12 @@ async fn save_deferred_edit(world: &World) {
     let edit = Edit::save_base(world, &["a", "b", "c"]).await;
     // The counters then start at 0.
     restart_nodes(world, &["b", "c"]).await;
-    // Right after the restarts, the content can reach those sites by a second route, which rebuilds.
-    sleep_ms(3000).await;
+    // A site that the origin takes for down gets the content by repair, which rebuilds.
+    let find_unreachable_site = || {
+        let sites = world.get_machine("a1").get_status().unwrap().unreachable_sites;
+        sites.first().map(|site| format!("node=a1 does not reach site={site}"))
+    };
+    world.wait_until_clear(find_unreachable_site).await;
     edit.save(world).await;
     sleep_ms(500).await;
     assert_eq!(list_rebuild_counts(world, ["b1", "c1"]), [(1, 0); 2]);

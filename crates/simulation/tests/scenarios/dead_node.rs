@@ -1,9 +1,8 @@
 //! Saves and reads of a large file while its owner at site a is down.
 
 use deltastore_model::Version;
+use deltastore_simulation::World;
 use deltastore_simulation::random::{draw_bytes, draw_in};
-use deltastore_simulation::request_kind::COMMIT_AT_SITE;
-use deltastore_simulation::{Envelope, World, get_elapsed_time};
 use futures::future::join_all;
 
 use crate::support::*;
@@ -86,80 +85,16 @@ fn content_crosses_the_wan_once_until_its_owner_has_returned() {
 }
 
 #[test]
-fn later_deltas_reach_two_other_sites_in_two_round_trips() {
-    check_round_trips(1);
-}
-
-/// Known issue: the first save of one seed takes three.
-#[test]
-#[should_panic(expected = "durations_ms=")]
-fn first_delta_reaches_two_other_sites_in_two_round_trips() {
-    check_round_trips(0);
-}
-
-/// Bounds the duration of each save from `first_index` on.
-fn check_round_trips(first_index: usize) {
-    check_scenario(&[3, 1, 1], async |world| {
-        let mut file = EditedFile::save_and_stop_owner(world).await;
-        world.fix_wan_delay_ms(200);
-        sleep_ms(30_000).await;
-        for stages in [false, true] {
-            let mut durations_ms = Vec::new();
-            let save = async {
-                for _ in 0..3 {
-                    let start_time = get_elapsed_time();
-                    file.save_delta(world, stages).await;
-                    durations_ms.push((get_elapsed_time() - start_time).as_millis());
-                    assert_eq!(file.count_durable_sites(world), 2);
-                }
-            };
-            assert!(measure_wan_percent(world, save).await < 20);
-            // A round trip takes 400 ms.
-            assert!(durations_ms[0] < 1600, "the first save took over three round trips");
-            let bounded = &durations_ms[if stages { 0 } else { first_index }..];
-            assert!(bounded.iter().max() < Some(&1200), "durations_ms={durations_ms:?}");
-        }
-        file.check_reads(world).await;
-        list_holders(world, "a")[0].switch_on();
-    });
-}
-
-#[test]
-fn returning_owner_gets_a_forwarded_delta_without_another_site() {
-    check_scenario(&[3, 1, 1], async |world| {
-        let holders = list_holders(world, "a");
-        world.update_settings(|settings| settings.content_cache_bytes = 64 << 20);
-        holders[1].switch_off();
-        holders[1].switch_on();
-        world.wait_until_settled().await;
-        let mut file = EditedFile::save_and_stop_owner(world).await;
-        file.save_delta(world, false).await;
-        let _isolation = isolate_site(world, "a");
-        holders[0].switch_on();
-        sleep_ms(20_000).await;
-        file.check_reads(world).await;
-    });
-}
-
-/// Site b can neither announce its new term nor catch up, so only its own reply shows the loss.
-#[test]
-fn forwarded_delta_is_stored_at_its_own_site_if_another_loses_it_before_the_commit() {
-    check_scenario(&[3, 1, 1], async |world| {
-        let mut file = EditedFile::save_and_stop_owner(world).await;
-        let block =
-            world.block_messages(|message| *message.sender.site == *"b" && !message.is_reply);
-        let erase = async {
-            world.mark_disk_fault();
-            world.get_machine("b1").replace_disk();
-        };
-        let is_commit = |message: &Envelope| message.request_kind == COMMIT_AT_SITE;
-        tokio::join!(biased; intercept_messages(world, is_commit, erase), file.save_delta(world, false));
-        assert_eq!(world.find_durable_sites(&[file.head]), ["a".into(), "c".into()]);
-        drop(block);
-        list_holders(world, "a")[0].switch_on();
-        world.wait_until_repaired("b").await;
-        world.mark_disk_fault();
-    });
+fn delta_is_readable_at_its_site_when_that_is_cut_off_after_the_save() {
+    for stages in [false, true] {
+        check_scenario(&[3, 1, 1], async |world| {
+            let mut file = EditedFile::save_and_stop_owner(world).await;
+            file.save_delta(world, stages).await;
+            let _isolation = isolate_site(world, "a");
+            file.check_reads(world).await;
+            list_holders(world, "a")[0].switch_on();
+        });
+    }
 }
 
 #[test]
