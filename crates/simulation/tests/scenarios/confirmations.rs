@@ -204,12 +204,10 @@ async fn save_deferred_edit(world: &World) {
     let edit = Edit::save_base(world, &["a", "b", "c"]).await;
     // The counters then start at 0.
     restart_nodes(world, &["b", "c"]).await;
-    // A site that the origin takes for down gets the content by repair, which rebuilds.
-    let find_unreachable_site = || {
-        let sites = world.get_machine("a1").get_status().unwrap().unreachable_sites;
-        sites.first().map(|site| format!("node=a1 does not reach site={site}"))
-    };
-    world.wait_until_clear(find_unreachable_site).await;
+    // The catch-ups have replaced the generation that the origin has cached. So the next save repeats
+    // its round, in which a holder verifies the copy that it already has.
+    retry_save(world, "a1", &world.create_intent(create_deletions(1))).await;
+    world.wait_until_settled().await;
     edit.save(world).await;
     sleep_ms(500).await;
     assert_eq!(list_rebuild_counts(world, ["b1", "c1"]), [(1, 0); 2]);
