@@ -8,6 +8,7 @@ use deltastore_runtime::{Disk, watch};
 use deltastore_store::ContentStore;
 use derive_new::new;
 
+use super::volume::SharedVolume;
 use super::watchdog::Watchdog;
 use crate::rpc::{Failure, Outcome};
 use crate::storage::Storage;
@@ -17,6 +18,9 @@ pub(crate) struct ContentDisk {
     /// The id in its label, or `None` for the store in the data directory.
     pub id: Option<u64>,
     pub store: Arc<Storage<ContentStore>>,
+    /// The volume of the store's log. Its calls have no timeout, unlike those of `directory`.
+    #[allow(dead_code, reason = "derived data is added next")]
+    pub volume: Arc<SharedVolume>,
     /// Does not wait for a content disk, which may hang.
     read_free_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     /// The free space below which the disk counts as full.

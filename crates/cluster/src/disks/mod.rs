@@ -8,6 +8,8 @@ mod placement;
 mod registry;
 mod set;
 mod supervisor;
+#[allow(dead_code, reason = "derived data is added next")]
+mod volume;
 mod watchdog;
 
 pub(crate) use disk::ContentDisk;
@@ -17,3 +19,6 @@ pub(crate) use registry::ContentDisks;
 pub(crate) use set::DiskSet;
 pub use supervisor::ContentDirectory;
 pub(crate) use supervisor::DiskSupervisor;
+#[allow(unused_imports, reason = "derived data is added next")]
+pub(crate) use volume::DerivedData;
+pub(crate) use volume::SharedVolume;

@@ -16,6 +16,7 @@ use super::closable::ClosableDisk;
 use super::disk::ContentDisk;
 use super::label::{Label, remove_other_indexes};
 use super::registry::{ContentDisks, Phase};
+use super::volume::SharedVolume;
 use super::watchdog::{Watchdog, create_timeout_error};
 use crate::executor::Executor;
 use crate::history::{History, OTHER_HISTORY_ERROR_KIND};
@@ -46,7 +47,7 @@ pub struct ContentDirectory {
 /// A directory whose label was accepted.
 #[derive(new)]
 struct Volume {
-    disk: Arc<dyn Disk>,
+    disk: Arc<SharedVolume>,
     label: Label,
     watchdog: Arc<Watchdog>,
     /// The result of the last probe.
@@ -152,9 +153,10 @@ impl DiskSupervisor {
         };
         let (open_disk, data_disk) = (directory.open_disk.clone(), self.data_disk.clone());
         let timeout_s = self.executor.has_threads().then_some(self.settings.disk_timeout_s);
-        let history = self.history.clone();
+        let (history, reserved_bytes) =
+            (self.history.clone(), self.settings.get_reserved_free_bytes());
         let identify = move || {
-            let disk = open_disk()?;
+            let disk = SharedVolume::new(open_disk()?, reserved_bytes);
             let previous = label.read_previous(&*disk, &*data_disk)?;
             history.check_disk_purges(&*disk, false)?;
             label.disk_id = previous.as_ref().unwrap_or(&label).disk_id;
@@ -253,12 +255,8 @@ impl DiskSupervisor {
         volume: &Volume,
         options: ContentOptions,
     ) -> io::Result<Arc<ContentDisk>> {
-        let [log_disk, index_disk] = [&volume.disk, &self.data_disk].map(|disk| {
-            Arc::new(ClosableDisk::new(
-                disk.clone(),
-                self.data_disk.clone(),
-                volume.watchdog.clone(),
-            ))
+        let [log_disk, index_disk] = [volume.disk.clone(), self.data_disk.clone()].map(|disk| {
+            Arc::new(ClosableDisk::new(disk, self.data_disk.clone(), volume.watchdog.clone()))
         });
         let (prefix, free_bytes_min) =
             (volume.label.get_index_prefix(), options.reserved_free_bytes);
@@ -276,7 +274,13 @@ impl DiskSupervisor {
         store.set_observers(vec![Arc::downgrade(&self.disks) as _]);
         let (id, free_bytes) = (Some(volume.label.disk_id), volume.free_bytes.clone());
         let read_free_bytes = Box::new(move || free_bytes.load(Ordering::Relaxed));
-        let mut disk = ContentDisk::new(id, Arc::new(store), read_free_bytes, free_bytes_min);
+        let mut disk = ContentDisk::new(
+            id,
+            Arc::new(store),
+            volume.disk.clone(),
+            read_free_bytes,
+            free_bytes_min,
+        );
         disk.watchdog = volume.watchdog.clone();
         disk.directory = Some(directory);
         Ok(Arc::new(disk))

@@ -21,7 +21,7 @@ use crate::content::{
     PushReceiver, PushSender, UploadRelay,
 };
 use crate::depot_log::DepotLog;
-use crate::disks::{ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor};
+use crate::disks::{ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor, SharedVolume};
 use crate::executor::{Executor, JobQueues};
 use crate::history::{History, derive_flag_files};
 use crate::inspect::Inspector;
@@ -61,7 +61,7 @@ pub struct NodeOptions {
 macro_rules! define_components {
     (
         fn new($options:ident, $name:ident, $settings:ident, $host:ident,
-            $disk:ident, $network:ident, $stores:ident);
+            $volume:ident, $disk:ident, $network:ident, $stores:ident);
         $($state:ident: $state_type:ty;)*
         { $($field:ident: $component:ty = [$($dependency:ident),*] $(, $argument:expr)*;)* }
     ) => {
@@ -76,10 +76,11 @@ macro_rules! define_components {
             pub(super) fn new(
                 $options: &NodeOptions,
                 $host: Arc<dyn Host>,
-                $disk: Arc<dyn Disk>,
+                $volume: Arc<SharedVolume>,
                 $network: Arc<dyn Network>,
             ) -> Result<Self> {
                 let NodeOptions { name: $name, settings: $settings, .. } = $options;
+                let $disk: Arc<dyn Disk> = $volume.clone();
                 let $stores = Stores::open($options, &*$host, &$disk)?;
                 $(let $state = Arc::<$state_type>::default();)*
                 $(let $field = Arc::new(<$component>::new($($dependency.clone(),)* $($argument),*));)*
@@ -90,7 +91,7 @@ macro_rules! define_components {
 }
 
 define_components! {
-    fn new(options, name, settings, host, disk, network, stores);
+    fn new(options, name, settings, host, volume, disk, network, stores);
     purged: PurgedContents;
     foreign_slots: ForeignSlots;
     missing: MissingContents;
@@ -99,7 +100,7 @@ define_components! {
         // What every other component builds on: calls, stores, readiness and epochs.
         executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
         catalog: Storage<Catalog> = [executor, name], stores.catalog;
-        store: ContentDisks = [name], create_data_disk(&executor, options, &disk, stores.content);
+        store: ContentDisks = [name], create_data_disk(&executor, options, &volume, stores.content);
         history: History = [catalog, disk, name], stores.view.layout.clone(), &stores.file_names;
         rpc: Rpc = [executor, history], network, name.clone(), stores.site_name,
             stores.view.find_peer(name).map(|own| own.address.clone()), stores.view.clone();
@@ -205,13 +206,13 @@ impl Stores {
 fn create_data_disk(
     executor: &Arc<Executor>,
     options: &NodeOptions,
-    disk: &Arc<dyn Disk>,
+    volume: &Arc<SharedVolume>,
     store: ContentStore,
 ) -> Arc<ContentDisk> {
     let store = Arc::new(Storage::new(executor.clone(), options.name.clone(), store));
-    let (volume, free_bytes_min) = (disk.clone(), options.settings.get_reserved_free_bytes());
-    let read_free_bytes = Box::new(move || volume.get_new_file_bytes().unwrap_or(0));
-    Arc::new(ContentDisk::new(None, store, read_free_bytes, free_bytes_min))
+    let (disk, free_bytes_min) = (volume.clone(), options.settings.get_reserved_free_bytes());
+    let read_free_bytes = Box::new(move || disk.get_new_file_bytes().unwrap_or(0));
+    Arc::new(ContentDisk::new(None, store, volume.clone(), read_free_bytes, free_bytes_min))
 }
 
 fn open_stores(

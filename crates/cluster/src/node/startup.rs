@@ -12,6 +12,7 @@ use crate::audit::PassKind;
 use crate::consensus::LayoutFileWorker;
 use crate::content::ExpiryWorker;
 use crate::depot_log::NumberingWorker;
+use crate::disks::SharedVolume;
 use crate::membership::MembershipWorker;
 use crate::purge::{ErasureWorker, PurgeLoader, UnnamedWorker};
 use crate::repair::{
@@ -33,7 +34,8 @@ impl Node {
         disk: Arc<dyn Disk>,
         network: Arc<dyn Network>,
     ) -> Result<Arc<Self>> {
-        let node = Self::new(&options, host, disk, network)?;
+        let volume = SharedVolume::new(disk, options.settings.get_reserved_free_bytes());
+        let node = Self::new(&options, host, volume, network)?;
         node.restorer.load_mark();
         node.consensus.store_initial_epoch();
         node.register_handlers();
