@@ -191,5 +191,6 @@ impl Backup {
 }
 
 pub(crate) fn count_user_versions(versions: &[Version]) -> u64 {
-    versions.iter().filter(|version| version.entry.path.get_system_name().is_none()).count() as u64
+    let all = deltastore_model::PathPrefix::default();
+    versions.iter().filter(|version| all.matches(&version.entry.path)).count() as u64
 }

@@ -190,8 +190,11 @@ impl Run<'_> {
     /// first parent, or else the newest of its storage key. No record names the base of a Save As.
     fn find_base(&self, (key, hash): ContentId, version: &Version) -> Result<Option<ContentHash>> {
         let (Backup { catalog, contents, .. }, entry) = (&**self.backup, &version.entry);
-        let id =
-            entry.copied_from.as_ref().map(|source| source.id).or(entry.parents.first().copied());
+        let id = entry.copied_from.as_ref().map(|source| source.id).or(entry
+            .get_target()
+            .1
+            .first()
+            .copied());
         let ancestor = id.map(|id| catalog.find_version(None, id)).transpose()?.flatten();
         Ok(match ancestor.and_then(|ancestor| get_content_id(&ancestor.entry)) {
             Some(id) if id.0 == key && self.backup.has_content(id)? => Some(id.1),

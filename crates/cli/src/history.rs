@@ -12,6 +12,8 @@ use clap::{Subcommand, ValueEnum};
 use deltastore_client::normalize_prefix;
 use deltastore_workspace::Workspace;
 
+pub use self::diff::create_patch;
+pub use self::pick::OnConflict as OnMergeConflict;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 

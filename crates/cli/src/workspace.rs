@@ -6,6 +6,7 @@ mod locks;
 mod merge_tool;
 mod print;
 mod session;
+mod shelves;
 pub mod store_paths;
 mod templates;
 
@@ -27,6 +28,7 @@ use self::merge_tool::run_merge_tool;
 pub use self::print::Printer;
 pub use self::session::Session;
 use self::session::run_online;
+use self::shelves::{fetch_target_shelf, sync_with_shelf};
 use self::templates::{Template, write_patterns};
 use crate::content_cache::attach_content_cache;
 use crate::context::Context;
@@ -52,6 +54,7 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
         Command::Status { paths, remote, ignored } => run_status(&paths, remote, ignored, context),
         Command::Unlock { paths, force } => locks::run_unlock(&paths, force, context),
         Command::Inner(command) => run_inner(Session::open(context)?, command),
+        Command::Shelf(command) => context.block_on(shelves::run_shelf(command, context)),
         Command::Import(command) => import::run_import(command, context),
     }
 }
@@ -85,13 +88,14 @@ fn convert_target(
 
 fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<ExitStatus> {
     let CloneArguments { prefix, directory, target } = arguments;
+    let shelf = fetch_target_shelf(context, &target, &prefix)?;
     let (existed, state_directory) = (directory.exists(), directory.join(STATE_DIRECTORY));
     let was_workspace = state_directory.exists();
     let mut workspace = Workspace::create_for_clone(&directory, &prefix)?;
     let result = run_online(context, &mut workspace, "clone", async |workspace, depot| {
         let options = convert_target(workspace, workspace.get_root(), target)?;
         let report =
-            commands::sync_files(workspace, depot, &Selection::select_all(), &options).await?;
+            sync_with_shelf(workspace, depot, &Selection::select_all(), &options, shelf).await?;
         Ok((report, options))
     });
     let prefix = workspace.get_prefix().to_owned();
@@ -133,8 +137,6 @@ fn create_save_options(
     Ok(SaveOptions {
         loaded_versions,
         message: arguments.message.clone(),
-        keeps_open: arguments.keep_open,
-        completed_operation: arguments.completes.clone(),
         allows_mass_deletion: arguments.allow_mass_deletion,
         allows_busy_files: arguments.allow_busy,
         on_stale: match (arguments.trust_parents, arguments.save_stale) {
@@ -147,6 +149,7 @@ fn create_save_options(
             true => Some(|_| true),
             false => (can_ask() && !context.json).then_some(confirm_renames),
         },
+        ..SaveOptions::default()
     })
 }
 
@@ -190,18 +193,23 @@ fn run_status(
 
 fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<ExitStatus> {
     let report = match command {
-        InnerCommand::Save(arguments) => {
-            let options = create_save_options(&arguments, &session)?;
+        InnerCommand::Save { arguments, keep_open, completes } => {
+            let mut options = create_save_options(&arguments, &session)?;
+            (options.keeps_open, options.completed_operation) = (keep_open, completes);
             return run_save(&mut session, &arguments.paths, options);
         }
+        InnerCommand::Shelve(arguments) => return shelves::run_shelve(&mut session, &arguments),
+        InnerCommand::Unshelve(arguments) => return shelves::run_unshelve(&mut session, arguments),
         InnerCommand::Sync { paths, target, exact, force } => {
+            let shelf =
+                fetch_target_shelf(session.context, &target, session.workspace.get_prefix())?;
             let options = convert_target(&session.workspace, &session.current_directory, target)?;
             let (selection, options) = (
                 session.select_paths(&paths)?,
                 SyncOptions { is_exact: exact, is_forced: force, ..options },
             );
             let report = session.run_online("sync", async |workspace, depot| {
-                commands::sync_files(workspace, depot, &selection, &options).await
+                sync_with_shelf(workspace, depot, &selection, &options, shelf).await
             })?;
             return session.printer.print_sync(&report, options.on_conflict);
         }

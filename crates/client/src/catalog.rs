@@ -38,8 +38,8 @@ impl VersionReference {
     /// Returns `None` for a deletion.
     pub fn from_version(version: &Version) -> Option<Self> {
         let content = Content { hash: version.hash?, size: version.size };
-        let Version { path, id, storage_key, .. } = version;
-        Some(Self { path: path.clone(), id: *id, content, storage_key: *storage_key })
+        let Version { id, storage_key, .. } = *version;
+        Some(Self { path: version.get_stored_path().clone(), id, content, storage_key })
     }
 
     /// Returns a reference to the content that another entry of a save uploads at `path`. It can
@@ -279,7 +279,7 @@ impl Client {
     /// Makes every site rebuild `versions` from its disks; returns one result for each, in order.
     pub async fn verify_versions(&self, versions: &[Version]) -> Result<Vec<VerifyResult>> {
         let convert = |version: &Version| api::VersionReference {
-            path: version.path.to_string(),
+            path: version.get_stored_path().to_string(),
             id: version.id,
         };
         let body =

@@ -24,6 +24,7 @@ mod purges;
 mod receipts;
 mod routing;
 mod save;
+mod shelves;
 mod source;
 mod tags;
 mod text;
@@ -42,7 +43,8 @@ pub use deltastore_model::api::{
     BranchDocument as Branch, ChangeDocument, ChangeSelector, ChangesQuery, Continuity,
     DepotPosition, FeedPosition, FileDifference, FileDocument as ListedFile, LockDocument as Lock,
     PollRequest, PurgeDocument as Purge, PurgePreview, SavedDocument as SavedVersion,
-    TagDocument as TagSummary, TagReply as Tag, VersionDocument as Version,
+    ShelfDocument as ShelfSummary, ShelvedFile, TagDocument as TagSummary, TagReply as Tag,
+    VersionDocument as Version,
 };
 pub use download::{Download, FinishDownload, LocalBase};
 pub use error::{Error, Result, describe_causes};
@@ -51,6 +53,7 @@ pub use hyper::Method;
 pub use options::{ClientOptions, Progress};
 pub use polls::DepotState;
 pub use save::{CommitOptions, SaveEntry, SaveRequest, SaveSource, Upload, check_content_size};
+pub use shelves::Shelf;
 pub use source::UploadInput;
 #[cfg(unix)]
 pub use source::stat::get_unread_time;

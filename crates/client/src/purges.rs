@@ -18,8 +18,8 @@ impl Client {
     /// paths and times.
     pub async fn preview_purge(&self, purge: &PurgeRequest) -> Result<PurgePreview> {
         restart_on_expiry(|| async {
-            let PurgeRequest { path, versions, hashes, .. } = purge.clone();
-            let mut request = PurgePreviewRequest { path, versions, hashes, cursor: None };
+            let PurgeRequest { path, versions, shelved, hashes, .. } = purge.clone();
+            let mut request = PurgePreviewRequest { path, versions, shelved, hashes, cursor: None };
             let mut preview = PurgePreview::default();
             loop {
                 let page: PurgePreview =

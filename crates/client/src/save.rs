@@ -90,6 +90,8 @@ pub struct CommitOptions {
     pub workspace: Option<String>,
     /// Makes the change complete a merge of branches; see `Client::find_last_merge`.
     pub merge: Option<api::MergeRequest>,
+    /// Stores a shelf, which each version names in `shelf`, instead of publishing a change.
+    pub is_shelf: bool,
 }
 
 impl CommitOptions {
@@ -489,8 +491,9 @@ impl Client {
         request: &Request,
     ) -> Result<T> {
         let (force, workspace) = (commit.options.is_forced, commit.options.workspace.clone());
-        let extended = (force || workspace.is_some())
-            .then(|| request.clone().with_query(&CommitQuery { force, workspace }));
+        let query = CommitQuery { force, workspace, shelve: commit.options.is_shelf };
+        let extended =
+            (query != CommitQuery::default()).then(|| request.clone().with_query(&query));
         self.send_for_json(endpoint, extended.as_ref().unwrap_or(request)).await
     }
 

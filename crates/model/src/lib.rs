@@ -59,7 +59,7 @@ pub use path::{FilePath, PathPrefix, fold_path, normalize_text};
 pub use path_range::PathRange;
 pub use path_rights::PathRights;
 pub use path_set::PathSet;
-pub use shelf::ShelfTarget;
+pub use shelf::{ShelfName, ShelfTarget};
 pub use tree_page::{
     TREE_PAGE_CONTENT_TYPE, TreePageHeader, decode_tree_page, decode_tree_page_header,
     encode_tree_page,

@@ -70,8 +70,22 @@ impl FilePath {
 
     /// Returns the path of the entry at `entry_index` of the shelf that `user` saves with `key`.
     pub fn create_shelf_path(user: &str, key: IdempotencyKey, entry_index: usize) -> Self {
-        let depot = blake3::hash(user.as_bytes()).to_hex();
-        Self::from_valid_text(&format!("{SHELF_DEPOT_PREFIX}{depot:.32}/{key}/{entry_index:06}"))
+        let prefix = PathPrefix::create_shelf_prefix(Some(user));
+        Self::from_valid_text(&format!("{}{key}/{entry_index:06}", prefix.as_str()))
+    }
+
+    /// Returns the path of the first entry of the shelf that has this path.
+    pub fn get_first_shelf_path(&self) -> Self {
+        let directory = self.spelling.rsplit_once('/').map_or("", |(directory, _)| directory);
+        Self::from_valid_text(&format!("{directory}/{:06}", 0))
+    }
+
+    /// Parses the path under which a user reads a version: that of a file, or of a shelved content.
+    pub fn parse_stored(text: &str) -> Result<Self> {
+        match text.strip_prefix(SHELF_DEPOT_PREFIX) {
+            Some(rest) => Self::parse(rest).map(|_| Self::from_valid_text(text)),
+            None => Self::parse(text),
+        }
     }
 
     pub fn is_shelf_path(&self) -> bool {
@@ -118,12 +132,9 @@ impl TryFrom<String> for FilePath {
     type Error = Error;
 
     fn try_from(text: String) -> Result<Self> {
-        if let Some(rest) = text.strip_prefix(SHELF_DEPOT_PREFIX) {
-            return Self::parse(rest).map(|_| Self::from_valid_text(&text));
-        }
         match text.strip_prefix(SYSTEM_DEPOT_PREFIX) {
             Some(name) => Self::create_system_path(name),
-            None => Self::parse(&text),
+            None => Self::parse_stored(&text),
         }
     }
 }
@@ -172,6 +183,12 @@ impl PathPrefix {
         Ok(Self(format!("{SYSTEM_DEPOT_PREFIX}{}", Self::parse(text)?.0)))
     }
 
+    /// Returns the prefix of the depot with the shelves of `user`, or else of all such depots.
+    pub fn create_shelf_prefix(user: Option<&str>) -> Self {
+        let depot = user.map(|user| format!("{:.32}/", blake3::hash(user.as_bytes()).to_hex()));
+        Self(format!("{SHELF_DEPOT_PREFIX}{}", depot.unwrap_or_default()))
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }
@@ -192,10 +209,10 @@ impl PathPrefix {
         longer.0.starts_with(&shorter.0).then_some(longer)
     }
 
-    /// Returns whether `path` has this prefix. The empty prefix does not match system paths.
+    /// Returns whether `path` has this prefix. The empty prefix matches no system or shelf path.
     pub fn matches(&self, path: &FilePath) -> bool {
         path.get_folded().starts_with(&self.0)
-            && (!self.0.is_empty() || path.get_system_name().is_none())
+            && (!self.0.is_empty() || (path.get_system_name().is_none() && !path.is_shelf_path()))
     }
 }
 
@@ -227,5 +244,10 @@ mod tests {
         let path = FilePath::create_system_path("tags/a").unwrap();
         assert!(!PathPrefix::default().matches(&path));
         assert!(PathPrefix::create_system_prefix("tags/").unwrap().matches(&path));
+        let path = FilePath::create_shelf_path("ann", IdempotencyKey::default(), 7);
+        assert!(!PathPrefix::default().matches(&path));
+        assert!(PathPrefix::create_shelf_prefix(Some("ann")).matches(&path));
+        assert!(!PathPrefix::create_shelf_prefix(Some("Ann")).matches(&path));
+        assert!(FilePath::parse_stored("\u{1}/tags/a").is_err());
     }
 }

@@ -263,6 +263,7 @@ impl PageReader<'_> {
         let attributes =
             if has_flag(HAS_ATTRIBUTES) { self.read_field()? } else { BTreeMap::new() };
         Some(VersionDocument {
+            shelf: None,
             id,
             file_id,
             path,

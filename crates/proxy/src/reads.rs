@@ -73,9 +73,9 @@ impl Proxy {
         if let Some(payload) = entry.chunk.and_then(|index| chunks.get(&(content.hash, index))) {
             return Ok(Frame::Ready(Ok(describe_chunk(payload))));
         }
-        let version = create_reference(FilePath::parse(&entry.path)?, entry.id, content);
+        let version = create_reference(FilePath::parse_stored(&entry.path)?, entry.id, content);
         let base = get_base_name(entry).zip(base).and_then(|((path, id), content)| {
-            Some(create_reference(FilePath::parse(path).ok()?, id, content))
+            Some(create_reference(FilePath::parse_stored(path).ok()?, id, content))
         });
         Ok(Frame::Pending(ContentRequest { version, base }, entry.chunk))
     }
@@ -179,7 +179,7 @@ impl Proxy {
         };
         let path = percent_encoding::percent_decode_str(encoded_path).decode_utf8_lossy();
         let content = self.site.look_up_versions(&mut caller, &[(&path, id)]).await?.remove(0)?;
-        let version = create_reference(FilePath::parse(&path)?, id, content);
+        let version = create_reference(FilePath::parse_stored(&path)?, id, content);
         let loaded = self.contents.load_contents(&caller, &[version.into()]).await.remove(0)?;
         self.metrics.served_bytes.inc_by(content.size);
         let read_chunk = move |index| {

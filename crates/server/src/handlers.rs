@@ -21,6 +21,7 @@ pub mod purges;
 pub mod reads;
 mod rename_conflicts;
 pub mod saves;
+pub mod shelves;
 pub mod submit_rules;
 pub mod tag_creation;
 pub mod tags;

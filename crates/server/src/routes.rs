@@ -12,8 +12,8 @@ use schemars::{JsonSchema, Schema, SchemaGenerator};
 
 use crate::handlers::{
     access, administration, backups, batches, branches, changes, claims, downloads, listings,
-    locks, merges, patterns, polls, purges, reads, saves, tag_creation, tags, tickets, tokens,
-    tree_pages, trees, uploads,
+    locks, merges, patterns, polls, purges, reads, saves, shelves, tag_creation, tags, tickets,
+    tokens, tree_pages, trees, uploads,
 };
 use crate::http::*;
 use crate::service::{Call, Service};
@@ -309,6 +309,27 @@ fn list_lock_routes() -> Vec<Route> {
     ]
 }
 
+fn list_shelf_routes() -> Vec<Route> {
+    vec![
+        route!(GET "/v1/shelves", Read, shelves::list_shelves)
+            .with_summary("List the shelves with a readable file under a prefix")
+            .with_query::<ShelvesQuery>()
+            .with_reply(describe_json::<ShelvesReply>()),
+        route!(GET "/v1/shelves/{name}", Read, shelves::get_shelf)
+            .with_summary(
+                "Describe a shelf with its readable files; a save with `shelve` creates one",
+            )
+            .with_query::<ShelfQuery>()
+            .with_reply(describe_json::<ShelfReply>()),
+        route!(DELETE "/v1/shelves/{name}", Save, shelves::delete_shelf)
+            .with_summary("Delete a shelf; only a purge erases its contents"),
+        route!(GET "/v1/purges/shelved", Admin, shelves::list_shelved_versions)
+            .with_summary("List the shelved contents of a path, also those of deleted shelves")
+            .with_query::<ShelvedVersionsQuery>()
+            .with_reply(describe_json::<ShelvedVersionsReply>()),
+    ]
+}
+
 fn list_transfer_routes() -> Vec<Route> {
     vec![
         route!(POST "/v1/stage", Save, batches::stage_contents)
@@ -505,6 +526,7 @@ pub static ROUTES: LazyLock<Vec<Route>> = LazyLock::new(|| {
         list_transfer_routes,
         list_history_routes,
         list_lock_routes,
+        list_shelf_routes,
         list_administration_routes,
         list_access_routes,
         list_purge_and_backup_routes,

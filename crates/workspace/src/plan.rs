@@ -178,6 +178,8 @@ pub struct Plan {
     pub respelled_paths: BTreeSet<String>,
     /// Set by `rm --force`: no copy is kept of a content that no site confirms.
     pub may_lose_contents: bool,
+    /// Makes `execute_edit` take no lock.
+    pub skips_locks: bool,
 }
 
 impl Plan {

@@ -184,6 +184,19 @@ pub struct PickReport {
     pub edit: EditReport,
 }
 
+#[derive(Debug, Serialize)]
+pub struct UnshelveReport {
+    pub shelf: deltastore_client::ShelfSummary,
+    /// Whether the shelf also has files outside the workspace's prefix.
+    pub has_other_files: bool,
+    /// The written files that have conflict markers.
+    pub conflicts: Vec<String>,
+    /// Files that cannot be merged. If there are any, no file was written.
+    pub unmergeable: Vec<String>,
+    #[serde(flatten)]
+    pub edit: EditReport,
+}
+
 /// The result of `lock`, `unlock` or `edit`.
 #[derive(Debug, Default, Serialize)]
 pub struct LockReport {
@@ -291,6 +304,9 @@ pub struct SaveReport {
     pub changes: Vec<ChangeId>,
     /// The number of the last of `changes`, if the site had it when the save ended.
     pub change_number: Option<u64>,
+    /// The name of the shelf that `shelve` has stored in place of a change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shelf: Option<String>,
     pub files: Vec<FileChange>,
     /// The files that have several heads now. `heads` is empty if they could not be read.
     pub conflicts: Vec<Conflict>,
@@ -377,6 +393,9 @@ pub struct SyncReport {
     pub is_empty: bool,
     /// The included directories in which the target has no files, folded.
     pub unmatched_includes: Vec<String>,
+    /// What `--shelf` has changed afterwards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub shelf: Option<Box<UnshelveReport>>,
     pub locks: LockNotices,
     #[serde(flatten)]
     pub number: WorkspaceNumber,

@@ -29,6 +29,7 @@ ADMIN_OPERATIONS = [
     "preview_purge",
     "create_purge",
     "list_purges",
+    "list_shelved_versions",
     "export_log",
     "export_changes",
     "export_content",
@@ -53,7 +54,7 @@ PATHLESS_OPERATIONS = [
 # For a user without the denial, these return the file's name, id or hash.
 DISCLOSING_OPERATIONS = """
     list_files list_changes poll_depot get_tree get_tree_page compare_trees get_tag list_tags
-    list_locks list_policies inspect_file read_contents
+    list_locks list_policies inspect_file read_contents list_shelves get_shelf
 """
 
 
@@ -142,6 +143,8 @@ def list_read_cases(root: str, denied: str, secret: Json, public: Json, state: J
         "get_tag": [*cover_prefixes("tags", tag), get("tags", state["denied_tag"])],
         "list_tags": [filtered(get("tags"))],
         "list_locks": cover_prefixes("locks"),
+        "list_shelves": [filtered(get("shelves")), filtered(get("shelves", prefix=denied))],
+        "get_shelf": [filtered(get("shelves", state["shelf"]))],
         "list_branches": cover_prefixes("branches"),
         "find_last_merge": [
             get("merge", source=root, destination="other"),
@@ -153,7 +156,7 @@ def list_read_cases(root: str, denied: str, secret: Json, public: Json, state: J
     }
 
 
-def list_write_cases(root: str, denied: str, secret: Json) -> Json:
+def list_write_cases(root: str, denied: str, secret: Json, state: Json) -> Json:
     path, copy = f"{denied}{MARKER}.bin", f"{root}copy"
     reference = {"path": path, "id": secret["id"]}
     source = {"copy_path": path, "copy_version": secret["id"]}
@@ -167,9 +170,11 @@ def list_write_cases(root: str, denied: str, secret: Json) -> Json:
     return {
         "save_file": [
             Case("PUT", build_target("files", f"{denied}new"), b"new"),
+            Case("PUT", build_target("files", f"{denied}new", shelve="true"), b"new"),
             Case("PUT", build_target("files", copy, **source), None),
             Case("PUT", build_target("files", copy, format="raw", **source), b"new"),
         ],
+        "delete_shelf": [Case("DELETE", build_target("shelves", state["shelf"]), None)],
         "delete_file": [Case("DELETE", build_target("files", f"{denied}old"), None)],
         "stage_contents": [
             stage(path=path),
@@ -226,6 +231,17 @@ async def prepare_state(admin: Client, root: str, denied: str, secret: Json) -> 
     return state | {"number": last["number"], "time": last["time"]}
 
 
+async def create_shelves(client: Client, secret: Json, public: Json) -> str:
+    """Shelve the deletion of secret alone, and with that of public. Return the second name."""
+    for message, versions in ((MARKER, [secret]), ("", [secret, public])):
+        entries = [
+            {"path": v["path"], "parents": [v["id"]], "source": "deletion"} for v in versions
+        ]
+        target = build_target("changes", shelve="true")
+        reply = await send_json(client, "POST", target, entries=entries, message=message)
+    return str(reply.get_json(201)["versions"][0]["shelf"]["name"])
+
+
 async def list_heads(client: Client, prefix: str) -> list[Json]:
     pages = await client.get_pages("list", prefix=prefix)
     return [file["heads"][0] for page in pages for file in page["files"]]
@@ -254,10 +270,11 @@ async def test_no_route_discloses_or_changes_a_denied_file(root: str, uses_rules
         # The file, the rule and the requests differ in case and in Unicode form.
         denied = f"{root}E\u0301COLE/"
         state = await prepare_state(admin, root, denied, secret) | {"cursor": cursor}
+        state["shelf"] = await create_shelves(ann, secret, public)
         await edit_access(admin, create_rule("deny", "kim", "GAME/main/e\u0301cole"))
 
         cases = list_read_cases(root, denied, secret, public, state)
-        cases |= list_write_cases(root, denied, secret)
+        cases |= list_write_cases(root, denied, secret, state)
         document = (await admin.send_request("GET", "/v1/openapi.json")).get_json()
         routes = {
             operation["operationId"]: (method.upper(), path.translate({123: "", 125: ""}))

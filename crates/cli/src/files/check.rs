@@ -1,8 +1,8 @@
 //! `deltastore inspect` and `verify`.
 
-use deltastore_client::{Client, ListOptions, Version};
+use deltastore_client::{Client, ListOptions, Version, ignore_error};
 use deltastore_model::api::{CatalogResult, ErrorReply, HolderDocument, VerifyResult};
-use deltastore_model::{FilePath, Name, VersionId};
+use deltastore_model::{ErrorCode, FilePath, Name, VersionId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
@@ -72,6 +72,8 @@ struct VerifyReport {
     depth_max: u8,
     /// The tags are checked if there is no prefix.
     tag_count: usize,
+    /// The shelves, whose contents count as versions.
+    shelf_count: usize,
     /// The nodes, whose catalogs are checked if there is no prefix and the token is an admin's.
     catalog_count: usize,
     failures: Vec<Failure>,
@@ -114,9 +116,12 @@ impl VerifyReport {
             text.push('\n');
         }
         let Self { file_count, version_count, verified_count, depth_max, failures, .. } = self;
-        let Self { tag_count, catalog_count, .. } = self;
+        let Self { tag_count, shelf_count, catalog_count, .. } = self;
         if *catalog_count > 0 {
             *text += &format!("the catalogs of {catalog_count} nodes checked\n");
+        }
+        if *shelf_count > 0 {
+            *text += &format!("{shelf_count} shelves checked\n");
         }
         if *tag_count > 0 {
             *text += &format!("{tag_count} tags checked\n");
@@ -130,7 +135,30 @@ impl VerifyReport {
 }
 
 async fn verify_file(client: &Client, path: &FilePath) -> anyhow::Result<Vec<VerifyResult>> {
-    let versions: Vec<Version> = client.get_log(path, None).await?;
+    verify_versions(client, &client.get_log(path, None).await?).await
+}
+
+/// Verifies the contents of the shelf `name` under `prefix`.
+async fn verify_shelf(
+    client: &Client,
+    name: &str,
+    prefix: &str,
+) -> anyhow::Result<Vec<VerifyResult>> {
+    // It may have been deleted since the listing.
+    let shelf = ignore_error(client.get_shelf(&name.parse()?, prefix).await, ErrorCode::NotFound)?;
+    let versions = shelf.into_iter().flat_map(|shelf| shelf.files).map(|file| file.version);
+    let versions = Vec::from_iter(versions.filter(|version| !version.deleted));
+    let mut results = verify_versions(client, &versions).await?;
+    for (result, version) in results.iter_mut().zip(&versions) {
+        result.path = format!("{} in shelf {name}", version.path);
+    }
+    Ok(results)
+}
+
+async fn verify_versions(
+    client: &Client,
+    versions: &[Version],
+) -> anyhow::Result<Vec<VerifyResult>> {
     let size_max = versions.iter().map(|version| version.size).max().unwrap_or(0);
     let chunk_length = (REQUEST_BYTES_MAX / size_max.max(1)) as usize;
     let mut results = Vec::with_capacity(versions.len());
@@ -164,6 +192,14 @@ pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<Ex
         bar.increment();
     }
     drop(bar);
+    let shelves = client.list_shelves(&prefix, None).await?;
+    report.shelf_count = shelves.len();
+    let mut checks = stream::iter(&shelves)
+        .map(|shelf| verify_shelf(&client, &shelf.name, &prefix))
+        .buffered(CONCURRENT_FILE_COUNT);
+    while let Some(results) = checks.try_next().await? {
+        results.into_iter().for_each(|result| report.add_result(result));
+    }
     let tags = if prefix.is_empty() { client.list_tags().await? } else { Vec::new() };
     let mut checks =
         stream::iter(&tags).map(|tag| client.verify_tag(&tag.name)).buffered(CONCURRENT_FILE_COUNT);

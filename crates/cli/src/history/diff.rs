@@ -184,7 +184,7 @@ fn classify_file(file: &FileDifference<Version>) -> Option<&'static str> {
 }
 
 /// Returns the unified difference of the newest heads, if both are text and neither is purged.
-async fn create_patch(
+pub async fn create_patch(
     client: &Client,
     file: &FileDifference<Version>,
 ) -> anyhow::Result<Option<String>> {

@@ -10,13 +10,23 @@ use crate::output::write_line;
 use crate::workspace::Session;
 
 #[derive(Clone, Copy, ValueEnum)]
-enum OnConflict {
+pub enum OnConflict {
     /// Write conflict markers into text, or else change nothing; exit with status 3
     Fail,
     /// Leave that file as it is
     Keep,
     /// Replace that file, and so drop its other edits
     Take,
+}
+
+impl From<OnConflict> for PickPolicy {
+    fn from(on_conflict: OnConflict) -> Self {
+        match on_conflict {
+            OnConflict::Fail => Self::Report,
+            OnConflict::Keep => Self::Keep,
+            OnConflict::Take => Self::Take,
+        }
+    }
 }
 
 #[derive(Args)]
@@ -52,11 +62,7 @@ pub fn run_pick(
     context: &Context,
 ) -> anyhow::Result<ExitStatus> {
     let (mut session, change) = (Session::open(context)?, arguments.change);
-    let policy = match arguments.on_conflict {
-        OnConflict::Fail => PickPolicy::Report,
-        OnConflict::Keep => PickPolicy::Keep,
-        OnConflict::Take => PickPolicy::Take,
-    };
+    let policy = arguments.on_conflict.into();
     let report = session.run_online("apply", async |workspace, depot| match source {
         Some((source, is_forced)) => {
             commands::pick_change(workspace, depot, source, change, policy, is_forced).await

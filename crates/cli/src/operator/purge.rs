@@ -5,21 +5,23 @@ use std::path::PathBuf;
 
 use deltastore_backup::{PurgeScope, store_local_purge};
 use deltastore_client::{Client, Purge, PurgePreview, Version};
-use deltastore_model::api::{ListQuery, ListReply, PurgeRequest, UnconfirmedNodes};
-use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, VersionId, fold_path};
+use deltastore_model::api::{
+    ListQuery, ListReply, PurgeRequest, UnconfirmedNodes, VersionReference,
+};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, fold_path};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::files::parse_path;
-use crate::output::{describe_version, format_count, print_warning, write_line};
+use crate::output::{SHORT_ID_DIGITS, describe_version, format_count, print_warning, write_line};
 
 #[derive(clap::Args)]
 pub struct PurgeArguments {
     /// The full path of the file, also inside a workspace
     #[arg(required_unless_present = "list")]
     path: Option<String>,
-    /// A version to purge; by default, every version of PATH
+    /// A version to purge; by default, every saved or shelved version of PATH
     #[arg(long = "version", value_name = "ID")]
     versions: Vec<String>,
     /// In place of versions, the BLAKE3 hash of a content that is stored for PATH, such as that of a
@@ -76,7 +78,11 @@ pub fn report_unconfirmed(nodes: &UnconfirmedNodes, layout: &Layout, action: &st
 
 fn write_versions(versions: &[Version], text: &mut String) {
     for version in versions {
-        write_line(text, &format!("  {}  {}", version.path, describe_version(version)));
+        let shelf = version.shelf.as_ref().map_or(String::new(), |shelf| {
+            let state = if shelf.deleted { "deleted " } else { "" };
+            format!(" (in {state}shelf {})", shelf.name.as_deref().unwrap_or("without a name"))
+        });
+        write_line(text, &format!("  {}{shelf}  {}", version.path, describe_version(version)));
     }
 }
 
@@ -120,17 +126,23 @@ async fn select_versions(
     client: &Client,
     path: &FilePath,
     id_prefixes: &[String],
-) -> anyhow::Result<Vec<VersionId>> {
-    let mut ids = Vec::new();
+) -> anyhow::Result<Vec<Version>> {
+    let (mut versions, shelved) = (Vec::new(), client.list_shelved_versions(path).await?);
     for id_prefix in id_prefixes {
-        let version = client.resolve_version(path, id_prefix).await?;
+        let has_id = |version: &&Version| {
+            id_prefix.len() >= SHORT_ID_DIGITS && version.id.to_string().starts_with(id_prefix)
+        };
+        let version = match shelved.iter().find(has_id) {
+            Some(version) => version.clone(),
+            None => client.resolve_version(path, id_prefix).await?,
+        };
         let (id, found_path) = (version.id, &version.path);
         let message = format!("version={id} is of path={found_path:?}; name that path");
         let is_own = found_path.get_folded() == path.get_folded();
         anyhow::ensure!(is_own, ErrorCode::InvalidRequest.with_message(message));
-        ids.push(id);
+        versions.push(version);
     }
-    Ok(ids)
+    Ok(versions)
 }
 
 fn create_directory_error(path: &str) -> deltastore_model::Error {
@@ -139,10 +151,15 @@ fn create_directory_error(path: &str) -> deltastore_model::Error {
     ))
 }
 
-/// Returns the log of `path`, oldest first.
+/// Returns the log of `path` with its shelved versions, oldest first.
 async fn fetch_log(client: &Client, path: &FilePath) -> anyhow::Result<Vec<Version>> {
-    let log = client.get_log(path, None).await;
+    let (log, shelved) =
+        tokio::join!(client.get_log(path, None), client.list_shelved_versions(path));
+    let shelved = shelved?;
     if log.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::NotFound)) {
+        if !shelved.is_empty() {
+            return Ok(shelved);
+        }
         let prefix = format!("{path}/");
         let query = ListQuery {
             prefix: prefix.clone(),
@@ -153,7 +170,26 @@ async fn fetch_log(client: &Client, path: &FilePath) -> anyhow::Result<Vec<Versi
         let page: ListReply = client.query_depot("/v1/list", &prefix, &query).await?;
         anyhow::ensure!(page.files.is_empty(), create_directory_error(&prefix));
     }
-    Ok(log?.into_iter().rev().collect())
+    let (mut versions, mut shelved) = (Vec::new(), shelved.into_iter().peekable());
+    for version in log?.into_iter().rev() {
+        versions.extend(std::iter::from_fn(|| shelved.next_if(|other| other.time < version.time)));
+        versions.push(version);
+    }
+    versions.extend(shelved);
+    Ok(versions)
+}
+
+/// Makes `request` name `versions`, saved or shelved.
+fn set_versions(request: &mut PurgeRequest, versions: &[Version]) {
+    (request.versions, request.shelved) = (Vec::new(), Vec::new());
+    for &Version { id, ref shelf, .. } in versions {
+        match shelf {
+            Some(shelf) => {
+                request.shelved.push(VersionReference { path: shelf.path.to_string(), id })
+            }
+            None => request.versions.push(id),
+        }
+    }
 }
 
 /// Returns the digest of `log[..=index]` for each index.
@@ -222,19 +258,20 @@ async fn purge_path(
     let layout = client.get_layout().await?.layout;
     let list_ids = |versions: &[Version]| Vec::from_iter(versions.iter().map(|version| version.id));
     let versions = match is_whole_log {
-        true => list_ids(&fetch_log(&client, &path).await?),
+        true => fetch_log(&client, &path).await?,
         false => select_versions(&client, &path, &arguments.versions).await?,
     };
     let (hashes, reason) = (arguments.hashes.clone(), arguments.reason.clone());
-    let mut request = PurgeRequest { path: path.to_string(), versions, hashes, reason };
+    let mut request = PurgeRequest { path: path.to_string(), hashes, reason, ..Default::default() };
+    set_versions(&mut request, &versions);
     let mut preview = client.preview_purge(&request).await?;
     let (mut digest, mut ambiguity, mut kept) = (None, None, Vec::new());
     if is_whole_log {
         // The preview has made the site pull the versions and the purges of the other sites.
         let log = fetch_log(&client, &path).await?;
         let selected = select_by_digest(&log, arguments.digest.as_deref())?;
-        if list_ids(selected) != request.versions {
-            request.versions = list_ids(selected);
+        if list_ids(selected) != list_ids(&versions) {
+            set_versions(&mut request, selected);
             let missing_sites = preview.missing_sites;
             preview = PurgePreview { missing_sites, ..client.preview_purge(&request).await? };
         }

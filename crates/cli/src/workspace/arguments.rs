@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand, ValueEnum};
-use deltastore_model::VersionId;
 use deltastore_model::api::ChangeSelector;
+use deltastore_model::{ShelfName, VersionId};
 use deltastore_workspace::ConflictPolicy;
 use deltastore_workspace::commands::{SyncOptions, SyncTarget};
 use jiff::tz::TimeZone;
@@ -50,6 +50,9 @@ pub enum Command {
         /// [default: the workspace's prefix, or else all depots]
         prefix: Option<String>,
     },
+    /// List, show and delete shelves
+    #[command(subcommand)]
+    Shelf(super::shelves::ShelfCommand),
     /// Import history from another system
     #[command(subcommand)]
     Import(super::import::ImportCommand),
@@ -59,7 +62,20 @@ pub enum Command {
 #[derive(Subcommand)]
 pub enum InnerCommand {
     /// Save new, changed and deleted files as one atomic change
-    Save(SaveArguments),
+    Save {
+        #[command(flatten)]
+        arguments: SaveArguments,
+        /// Keep the locks and the marks of `edit` on the saved files
+        #[arg(long)]
+        keep_open: bool,
+        /// Accept the stored part of an abandoned branch or save as complete; `sync` names its id
+        #[arg(long, value_name = "ID")]
+        completes: Option<String>,
+    },
+    /// Store new, changed and deleted files without publishing them, and print the shelf's name
+    Shelve(SaveArguments),
+    /// Merge a shelf into the working files, for the next save
+    Unshelve(super::shelves::UnshelveArguments),
     /// Fetch other versions of the files, never overwriting unsaved work
     Sync {
         /// Files or directories [default: the whole workspace]
@@ -173,9 +189,6 @@ pub struct SaveArguments {
     pub paths: Vec<PathBuf>,
     #[arg(short, long)]
     pub message: String,
-    /// Keep the locks and the marks of `edit` on the saved files
-    #[arg(long)]
-    pub keep_open: bool,
     /// Save the deletions of missing files even if they are much of the tree
     #[arg(long)]
     pub allow_mass_deletion: bool,
@@ -194,9 +207,6 @@ pub struct SaveArguments {
     /// Save a new file that resembles a deleted one as a rename of it, without asking
     #[arg(long)]
     pub accept_renames: bool,
-    /// Accept the stored part of an abandoned branch or save as complete; `sync` names its id
-    #[arg(long, value_name = "ID")]
-    pub completes: Option<String>,
     /// Save files that someone else has locked or that have conflict markers
     #[arg(long)]
     pub force: bool,
@@ -259,6 +269,9 @@ pub struct TargetArguments {
     /// What to do with a file whose heads differ
     #[arg(long, value_enum, default_value = "fail")]
     on_conflict: OnConflict,
+    /// Then merge this shelf into the files, without taking locks
+    #[arg(long, value_name = "NAME")]
+    pub shelf: Option<ShelfName>,
 }
 
 pub fn parse_time(text: &str) -> Result<Timestamp, jiff::Error> {

@@ -309,7 +309,7 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
         Ok(self.finish_command(&report.failures, false))
     }
 
-    fn print_versions(
+    pub(super) fn print_versions(
         &self,
         report: &SaveReport,
         empty_summary: &str,
@@ -415,6 +415,9 @@ report.suspected.iter().for_each(|file| self.write_heads(text, file, "stale", re
             write_line(text, &format!("Updated {}.", format_count(report.files.len(), "file")));
             write_number(text, report.number);
             self.write_kept_files(text, report);
+            if let Some(shelf) = &report.shelf {
+                self.write_unshelved(text, shelf, LISTED_FILE_COUNT_MAX);
+            }
 if let Some(number) = report.incomplete_change {
 write_line(text, &format!("Change {number} is incomplete: it has only a part of a branch or of a save. Use a later one."));
 for operation in &report.unfinished_operations {
@@ -425,7 +428,9 @@ write_line(text, &format!("hint: {operation}"));
         })?;
         print_sync_warnings(report);
         self.print_lock_warnings(&report.locks);
-        Ok(self.finish_command(&report.failures, report.needs_decision(policy)))
+        let status = self.finish_command(&report.failures, report.needs_decision(policy));
+        let shelf_status = report.shelf.as_ref().map(|shelf| self.finish_unshelving(shelf));
+        Ok(shelf_status.filter(|status| *status != ExitStatus::Done).unwrap_or(status))
     }
 
     /// Prints changes to working files that the next save records.

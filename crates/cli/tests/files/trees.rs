@@ -271,7 +271,13 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
     check_difference(client, &tag, &first).await;
 
     let (path, versions) = (depot.source.path.to_string(), vec![depot.source.id]);
-    let purge = PurgeRequest { path, versions, hashes: Vec::new(), reason: "test".into() };
+    let purge = PurgeRequest {
+        path,
+        versions,
+        shelved: Vec::new(),
+        hashes: Vec::new(),
+        reason: "test".into(),
+    };
     while !client.purge_contents(&purge).await.unwrap().unconfirmed_nodes.is_empty() {}
     let files = read_tree(client, &first.0).await;
     assert!(files.values().flatten().all(|head| head.purged));

@@ -26,6 +26,15 @@ impl Node {
         Ok(self.depot_log.locate_number(depot, query).await?.1)
     }
 
+    /// Answers `query` if this site knows the answer. It asks no other site.
+    pub async fn find_local_number(
+        &self,
+        depot: &str,
+        query: NumberQuery,
+    ) -> Result<Option<NumberedChange>> {
+        self.depot_log.find_local_number(depot, query).await
+    }
+
     /// Ensures that no depot without a number at this site ever gets one with a time up to `time_us`,
     /// except by an import. It takes a round in the log of every partition.
     pub async fn close_new_depots(&self, time_us: i64) -> Result<()> {

@@ -245,7 +245,21 @@ impl Node {
         lock_check: Option<LockCheck>,
         check_change: &(dyn Fn(&deltastore_model::Change) -> Result<()> + Sync),
     ) -> Result<SaveOutcome> {
-        self.coordinator.save_change(header, directives, requests, lock_check, check_change).await
+        self.coordinator
+            .save_change(header, directives, requests, lock_check, false, check_change)
+            .await
+    }
+
+    /// Like `save_change`, but stores the versions as a shelf in the reserved depot of the author.
+    pub async fn save_shelf(
+        &self,
+        header: ChangeHeader,
+        requests: Vec<EntryRequest>,
+    ) -> Result<Vec<SavedVersion>> {
+        let (header, directives) = ((header, None), LogDirectives::default());
+        let save =
+            self.coordinator.save_change(header, directives, requests, None, true, &|_| Ok(()));
+        Ok(save.await?.expect("only a lock check refuses a save"))
     }
 
     /// Starts to pass a large upload to its holder, and from there to the other sites, ahead of its

@@ -65,7 +65,7 @@ impl PurgeTarget {
                 "versions names only deletions and empty contents, which have nothing to purge";
             return Err(ErrorCode::InvalidRequest.with_message(message));
         }
-        Ok(Self { path: versions[0].entry.path.clone(), ids })
+        Ok(Self { path: versions[0].entry.get_target().0.clone(), ids })
     }
 }
 
@@ -114,7 +114,7 @@ impl Purges {
         let entries = ids.iter().map(create_entry).collect();
         let saved = self
             .coordinator
-            .save_change((header, None), Default::default(), entries, None, &|_| Ok(()))
+            .save_change((header, None), Default::default(), entries, None, false, &|_| Ok(()))
             .await?;
         let saved = saved.expect("only a lock check refuses a save");
         let Version { change_id, entry, .. } = &saved[0].version;

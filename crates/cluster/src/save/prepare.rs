@@ -158,19 +158,26 @@ impl References<'_> {
 }
 
 impl SaveCoordinator {
-    /// Saves `requests` as one atomic change, and returns when it is durable at two sites.
+    /// Saves `requests` as one atomic change, and returns when it is durable at two sites. With
+    /// `is_shelf`, it stores the shelf that stands for that change.
     pub async fn save_change(
         self: &Arc<Self>,
         (header, merge): (ChangeHeader, Option<Box<BranchMerge>>),
         directives: LogDirectives,
         requests: Vec<EntryRequest>,
         lock_check: Option<LockCheck>,
+        is_shelf: bool,
         check_change: &(dyn Fn(&Change) -> Result<()> + Sync),
     ) -> Result<SaveOutcome> {
         let start_time = Instant::now();
         let mut entries = check_requests(&header, &requests)?;
         self.rpc.history.check_current()?;
-        self.check_writable(&entries[0].path)?;
+        let record_path = &match is_shelf {
+            true => FilePath::create_shelf_path(&header.author, header.idempotency_key, 0),
+            false => entries[0].path.clone(),
+        };
+        self.check_writable(record_path)?;
+        let partition = self.rpc.get_view().layout.get_partition(record_path.get_depot());
         let create_references = |index: usize| {
             let EntryRequest { path, parents, source, .. } = &requests[index];
             References {
@@ -185,7 +192,7 @@ impl SaveCoordinator {
         let resolve_origin = |(result, entry): (Result<(Lineage, Ancestry)>, &mut Entry)| {
             let (lineage, Ancestry { parents, source_file_id }) = result?;
             entry.source_file_id = entry.resolve_origin(&parents, source_file_id)?;
-            Ok(lineage)
+            Ok(Lineage { partition, ..lineage })
         };
         let lineages = lineages.into_iter().zip(&mut entries).map(resolve_origin);
         let lineages = lineages.collect::<Result<Vec<_>>>()?;
@@ -199,9 +206,9 @@ impl SaveCoordinator {
         }
         let sources =
             requests.into_iter().map(|request| request.source).zip(lineages.iter().copied());
-        let prefetch = self.prefetch_generations(&entries[0].path).map(Ok);
+        let prefetch = self.prefetch_generations(record_path).map(Ok);
         let hold = self.hold_contents(sources.collect(), start_time);
-        let (partition, lock_check) = (lineages[0].partition, lock_check.map(Arc::new));
+        let lock_check = lock_check.map(Arc::new);
         let entry_bytes = entries.len() as u64 * ENTRY_WORK_BYTES;
         let find_violation = async {
             let Some(check) = lock_check else { return Ok(None) };
@@ -253,6 +260,7 @@ impl SaveCoordinator {
         {
             return Err(error);
         }
+        let change = if is_shelf { change.to_shelf()? } else { change };
         let record = ChangeRecord { change: Arc::new(change), stamp };
         self.commit_change(record, contents, deadline).await.map(Ok)
     }

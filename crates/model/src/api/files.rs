@@ -64,12 +64,20 @@ pub struct VersionDocument {
     pub attributes: BTreeMap<String, String>,
     /// Selects the node of each site that holds the content.
     pub storage_key: StorageKey,
+    /// Present if the version is only shelved, and so is in no log of `path`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shelf: Option<Box<super::ShelfLocation>>,
 }
 
 impl From<Version> for VersionDocument {
     fn from(version: Version) -> Self {
         let time = convert_time(version.get_time_us());
-        let Version { id, file_id, change_id, entry, author, message, stamp, .. } = version;
+        let Version { id, file_id, change_id, mut entry, author, message, stamp, .. } = version;
+        let shelf = entry.shelf_target.take().map(|target| {
+            entry.parents.clone_from(&target.parents);
+            let path = std::mem::replace(&mut entry.path, target.path.clone());
+            Box::new(super::ShelfLocation { name: None, path, deleted: false })
+        });
         Self {
             id,
             file_id,
@@ -89,6 +97,7 @@ impl From<Version> for VersionDocument {
             copied_from: entry.copied_from.as_ref().map(Into::into),
             attributes: entry.attributes.to_map(),
             storage_key: entry.storage_key,
+            shelf,
         }
     }
 }
@@ -140,6 +149,10 @@ pub struct SaveQuery {
     pub release: Option<LockRequestId>,
     /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
     pub workspace: Option<String>,
+    /// Stores a shelf instead of a change: nothing is published, and no lock is checked. Each version
+    /// of the reply names it in `shelf`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub shelve: bool,
 }
 
 /// An acknowledged version.

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::{UnconfirmedNodes, VersionDocument, convert_time};
+use super::{UnconfirmedNodes, VersionDocument, VersionReference, convert_time};
 use crate::{ChangeId, ContentHash, FilePath, Name, PathPrefix, StorageKey, Version, VersionId};
 
 /// Has a deletion named `STORAGE_KEY/HASH` for each purged content. Its change is the purge.
@@ -37,6 +37,9 @@ pub struct PurgePreviewRequest {
     #[serde(default)]
     pub versions: Vec<VersionId>,
     /// See `PurgeRequest`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shelved: Vec<VersionReference>,
+    /// See `PurgeRequest`.
     #[serde(default)]
     pub hashes: Vec<ContentHash>,
     /// The `next_cursor` of the previous page.
@@ -58,12 +61,15 @@ pub struct PurgePreview {
 
 /// The body of `POST /v1/purges`, which needs the admin right. The reply is 201 and a
 /// `PurgeDocument`. The same request is the same purge.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PurgeRequest {
     pub path: String,
     #[serde(default)]
     pub versions: Vec<VersionId>,
+    /// Shelved versions of `path`, from `GET /v1/purges/shelved`, each under its `shelf.path`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shelved: Vec<VersionReference>,
     /// In place of `versions`: contents that a node stores under a storage key of `path`, such as
     /// those of failed saves, which no version names.
     #[serde(default)]

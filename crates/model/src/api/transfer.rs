@@ -116,6 +116,10 @@ pub struct CommitQuery {
     pub force: bool,
     /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
     pub workspace: Option<String>,
+    /// Stores a shelf instead of a change: nothing is published, and no lock is checked. Each version
+    /// of the reply names it in `shelf`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub shelve: bool,
 }
 
 /// The body of `POST /v1/changes`: an atomic save in one depot. Optional header:

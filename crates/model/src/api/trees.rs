@@ -81,6 +81,7 @@ impl ChangeTable {
         let SharedFields { author, message, site, time, forced } =
             self.0.get(&version.change)?.clone();
         Some(VersionDocument {
+            shelf: None,
             id: version.id,
             file_id: version.file_id,
             path: version.path,

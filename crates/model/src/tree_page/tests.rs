@@ -8,6 +8,7 @@ use crate::api::convert_time;
 fn create_head(random: &mut StdRng, path: &FilePath, change_index: u8) -> VersionDocument {
     let id = VersionId(random.random());
     VersionDocument {
+        shelf: None,
         id,
         file_id: id.into(),
         path: path.clone(),

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use deltastore_model::api::{EffectiveRights, IGNORE_FILE, Identity, LOCKABLE_FILE};
 use deltastore_model::limits::AUTHOR_BYTES_MAX;
 use deltastore_model::{
-    Error, ErrorCode, FilePath, PathPrefix, PathRange, PathRights, PathSet, Result, fold_path,
+    Error, ErrorCode, FilePath, PathPrefix, PathRange, PathRights, PathSet, Result, Version,
+    fold_path,
 };
 
 use super::TokenId;
@@ -239,10 +240,33 @@ impl Principal {
         Ok(path)
     }
 
+    /// Like `parse_readable`, but also takes the path of a shelved content. Only `authorize_version`
+    /// decides on that.
+    pub fn parse_stored(&self, text: &str) -> Result<FilePath> {
+        match FilePath::parse_stored(text)? {
+            path if path.is_shelf_path() => Ok(path),
+            _ => self.parse_readable(text),
+        }
+    }
+
+    /// Returns `version` if the user may read it. A shelved one has the rights of its target, which a
+    /// refusal does not name.
+    pub fn authorize_version(&self, version: Version) -> Result<Version> {
+        let path = version.entry.get_target().0;
+        if path.is_shelf_path() || !self.can_read(path) {
+            return Err(self.create_refusal(format_args!("read version={}", version.id)));
+        }
+        Ok(version)
+    }
+
+    pub fn can_write(&self, path: &FilePath) -> bool {
+        self.rights.write.contains(path.get_folded())
+    }
+
     /// Parses a path that the user wants to save.
     pub fn parse_writable(&self, text: &str) -> Result<FilePath> {
         let path = FilePath::parse(text)?;
-        if !self.rights.write.contains(path.get_folded()) {
+        if !self.can_write(&path) {
             return Err(self.create_refusal(format_args!("write path={path:?}")));
         }
         Ok(path)

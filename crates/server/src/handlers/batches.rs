@@ -39,12 +39,13 @@ pub async fn look_up_versions<'a>(
     call: &Call,
     references: impl Iterator<Item = (&'a str, VersionId)>,
 ) -> Vec<Result<Version>> {
-    let authorize = |(path, id)| Ok((call.principal.parse_readable(path)?, id));
+    let authorize = |(path, id)| Ok((call.principal.parse_stored(path)?, id));
     let requests: Vec<Result<(FilePath, VersionId)>> = references.map(authorize).collect();
     let look_up = |requests: Vec<_>| async move { call.service.node.get_versions(&requests).await };
-    let mut versions = process_valid(requests, look_up).await;
-    versions.iter_mut().flatten().for_each(|version| version.message = Default::default());
-    versions
+    let authorize = |version: Result<Version>| {
+        call.principal.authorize_version(Version { message: Default::default(), ..version? })
+    };
+    process_valid(requests, look_up).await.into_iter().map(authorize).collect()
 }
 
 fn split_frames(mut body: Bytes) -> Result<Vec<(StageHeader, Bytes)>> {

@@ -36,10 +36,12 @@ pub async fn resolve_version(
     call: &mut Call,
     id: Option<VersionId>,
 ) -> std::result::Result<Version, ErrorReply> {
-    let (node, path) = (&call.service.node, call.get_readable_path()?);
+    let node = &call.service.node;
     if let Some(id) = id {
-        return Ok(node.get_version(&path, id).await?);
+        let path = call.principal.parse_stored(&call.get_parameter()?)?;
+        return Ok(call.principal.authorize_version(node.get_version(&path, id).await?)?);
     }
+    let path = call.get_readable_path()?;
     let (ids, mut heads) = node.find_heads(&path).await?;
     if heads.len() == 1 {
         return Ok(heads.swap_remove(0));
@@ -216,7 +218,7 @@ pub async fn get_delta(call: &mut Call) -> HandlerResult {
     let node = &call.service.node;
     let base_path = match &query.base_path {
         Some(path) => call.principal.parse_readable(path)?,
-        None => version.entry.path.clone(),
+        None => version.entry.get_target().0.clone(),
     };
     // The base is only a hint: without it, the reply is a snapshot.
     let base = match query.base {

@@ -5,12 +5,13 @@ use std::collections::{BTreeSet, HashSet};
 use deltastore_cluster::{Node, PurgeTarget};
 use deltastore_model::api::{
     PurgeListReply, PurgePreview, PurgePreviewRequest, PurgeRequest, RepositoryPurgesReply,
-    RepositoryPurgesRequest,
+    RepositoryPurgesRequest, VersionReference,
 };
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, VersionId};
 use hyper::StatusCode;
 
+use super::shelves::name_shelves;
 use crate::http::*;
 use crate::service::{Call, Service};
 
@@ -52,16 +53,28 @@ async fn find_contents(node: &Node, path: FilePath, hashes: &[ContentHash]) -> R
 async fn find_target(
     call: &Call,
     path: &str,
-    ids: Vec<VersionId>,
+    (ids, shelved): (Vec<VersionId>, Vec<VersionReference>),
     hashes: &[ContentHash],
 ) -> Result<PurgeTarget> {
     let (node, path) = (&call.service.node, FilePath::parse(path)?);
-    check_limit("version_count", (ids.len() + hashes.len()) as u64, CHANGE_ENTRY_COUNT_MAX as u64)?;
-    match (ids.is_empty(), hashes.is_empty()) {
+    let version_count = ids.len() + shelved.len() + hashes.len();
+    check_limit("version_count", version_count as u64, CHANGE_ENTRY_COUNT_MAX as u64)?;
+    match (ids.is_empty() && shelved.is_empty(), hashes.is_empty()) {
         (false, true) => {
-            let requests = Vec::from_iter(ids.into_iter().map(|id| (path.clone(), id)));
+            let mut requests = Vec::from_iter(ids.into_iter().map(|id| (path.clone(), id)));
+            for reference in shelved {
+                requests.push((FilePath::parse_stored(&reference.path)?, reference.id));
+            }
             let versions = node.get_versions(&requests).await;
-            PurgeTarget::from_versions(&versions.into_iter().collect::<Result<Vec<_>>>()?)
+            let versions = versions.into_iter().collect::<Result<Vec<_>>>()?;
+            match versions.iter().find(|v| v.entry.get_target().0.get_folded() != path.get_folded())
+            {
+                Some(other) => Err(create_request_error(format!(
+                    "shelved version={} is not of path={path:?}",
+                    other.id
+                ))),
+                None => PurgeTarget::from_versions(&versions),
+            }
         }
         (true, false) => find_contents(node, path, hashes).await,
         _ => Err(create_request_error("give either `versions`, from the log, or `hashes`")),
@@ -69,18 +82,22 @@ async fn find_target(
 }
 
 pub async fn preview_purge(call: &mut Call) -> HandlerResult {
-    let PurgePreviewRequest { path, versions, hashes, cursor } =
+    let PurgePreviewRequest { path, versions, shelved, hashes, cursor } =
         call.read_json(BODY_BYTES_MAX).await?;
-    let (node, target) = (&call.service.node, find_target(call, &path, versions, &hashes).await?);
+    let (node, target) =
+        (&call.service.node, find_target(call, &path, (versions, shelved), &hashes).await?);
     let missing_sites =
         if cursor.is_none() { node.pull_acknowledged_changes().await } else { Vec::new() };
-    let preview = node.preview_purge(&target, cursor.as_deref()).await?;
+    let mut preview = node.preview_purge(&target, cursor.as_deref()).await?;
+    name_shelves(node, preview.versions.iter_mut().chain(&mut preview.other_copies).collect())
+        .await?;
     reply_json(&PurgePreview { missing_sites, ..preview })
 }
 
 pub async fn create_purge(call: &mut Call) -> HandlerResult {
-    let PurgeRequest { path, versions, hashes, reason } = call.read_json(BODY_BYTES_MAX).await?;
-    let target = find_target(call, &path, versions, &hashes).await?;
+    let PurgeRequest { path, versions, shelved, hashes, reason } =
+        call.read_json(BODY_BYTES_MAX).await?;
+    let target = find_target(call, &path, (versions, shelved), &hashes).await?;
     let user = call.principal.get_user();
     let purge = call.service.node.purge_contents(&target, user, &reason).await?;
     tracing::info!(?user, id = %purge.id, ?path, ?reason, "purged contents");

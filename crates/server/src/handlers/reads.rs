@@ -97,8 +97,11 @@ impl Reader {
             return false;
         }
         let search = async {
-            let log =
-                self.service.node.get_log(&version.entry.path, None, LOG_SEARCH_VERSION_COUNT);
+            let log = self.service.node.get_log(
+                version.entry.get_target().0,
+                None,
+                LOG_SEARCH_VERSION_COUNT,
+            );
             let versions = log.await?.versions;
             let contents = || versions.iter().filter_map(|version| version.entry.content);
             Ok::<_, Error>(

@@ -8,8 +8,8 @@ use deltastore_cluster::{
 use deltastore_model::api::*;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, PARENT_COUNT_MAX, PREDECESSOR_COUNT_MAX};
 use deltastore_model::{
-    ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, FilePath, IdempotencyKey,
-    LockRequestId, LogDirectives, Result, VersionId,
+    BranchMerge, ChangeHeader, ChangeId, ContentHash, CopySource, ErrorCode, FilePath,
+    IdempotencyKey, LockRequestId, LogDirectives, Result, VersionId,
 };
 use deltastore_store::{ContentInput, Encoded, LockCheck};
 use hyper::StatusCode;
@@ -19,6 +19,7 @@ use jiff::Timestamp;
 use super::bases::{ResolvedBase, resolve_bases, verify_receipt};
 use super::disclosure::Viewer;
 use super::merges::resolve_merge;
+use super::shelves::save_shelf;
 use super::submit_rules::save_entries;
 use crate::auth::Principal;
 use crate::http::*;
@@ -187,6 +188,30 @@ fn create_lock_check(
     LockCheck { user, workspace, files, is_forced }
 }
 
+type SavedDocuments = Box<dyn Iterator<Item = SavedDocument> + Send>;
+
+/// Saves `entries` as a change, or else as a shelf.
+async fn commit_entries(
+    call: &Call,
+    (header, merge): (ChangeHeader, Option<Box<BranchMerge>>),
+    directives: LogDirectives,
+    entries: Vec<EntryRequest>,
+    lock_check: LockCheck,
+    is_shelf: bool,
+) -> Result<std::result::Result<SavedDocuments, ErrorReply>> {
+    if !is_shelf {
+        let outcome = save_entries(call, (header, merge), directives, entries, lock_check).await?;
+        return Ok(outcome.map(|saved| Box::new(saved.into_iter().map(describe_saved)) as _));
+    }
+    let is_imported =
+        *header.author != *call.principal.get_user() || header.authored_time_us.is_some();
+    if is_imported || merge.is_some() || directives != LogDirectives::default() {
+        let message = "a shelf takes no author, time, merge, release or predecessors";
+        return Err(create_request_error(message));
+    }
+    Ok(Ok(Box::new(Box::pin(save_shelf(call, header, entries)).await?.into_iter())))
+}
+
 async fn commit_entry(
     call: &Call,
     query: &SaveQuery,
@@ -200,17 +225,28 @@ async fn commit_entry(
         [(entry.path.clone(), query.grant)],
     );
     let directives = parse_directives(call, &header, [(&entry.path, query.release)])?;
-    Ok(match save_entries(call, (header, None), directives, vec![entry], lock_check).await? {
-        Ok(mut saved) => {
-            let hash = saved[0].version.entry.content.map(|content| content.hash);
-            let mut saved = describe_saved(saved.swap_remove(0));
-            Viewer::new(call).mark_version(&mut saved.version);
-            let mut response = create_json_response(StatusCode::CREATED, &saved);
-            response.extensions_mut().insert(hash.unwrap_or_default());
-            response
-        }
-        Err(refusal) => create_error_response(&refusal),
-    })
+    Ok(
+        match commit_entries(
+            call,
+            (header, None),
+            directives,
+            vec![entry],
+            lock_check,
+            query.shelve,
+        )
+        .await?
+        {
+            Ok(mut saved) => {
+                let mut saved = saved.next().expect("one version for each entry");
+                let hash = saved.version.hash;
+                Viewer::new(call).mark_version(&mut saved.version);
+                let mut response = create_json_response(StatusCode::CREATED, &saved);
+                response.extensions_mut().insert(hash.unwrap_or_default());
+                response
+            }
+            Err(refusal) => create_error_response(&refusal),
+        },
+    )
 }
 
 pub async fn save_file(call: &mut Call) -> HandlerResult {
@@ -236,8 +272,10 @@ pub async fn save_file(call: &mut Call) -> HandlerResult {
         length: None,
         expected_hash,
     };
+    // A policy on messages applies only to what is published.
+    let message = Some(&*header.message).filter(|_| !query.shelve);
     let (sealed, upload) =
-        receive_content(call, query.upload.as_deref(), plan.clone(), Some(&header.message)).await?;
+        receive_content(call, query.upload.as_deref(), plan.clone(), message).await?;
     entry.source = EntrySource::Upload(create_upload(call, plan, sealed));
     let result = commit_entry(call, &query, header, entry).await;
     // The response to a save that a lock refused has no hash.
@@ -285,7 +323,7 @@ fn parse_entry(
 }
 
 pub async fn save_change(call: &mut Call) -> HandlerResult {
-    let CommitQuery { force, workspace } = call.parse_query()?;
+    let CommitQuery { force, workspace, shelve } = call.parse_query()?;
     let request: ChangeRequest = call.read_json(JSON_BODY_BYTES_MAX).await?;
     let entry_count = request.entries.len();
     check_limit("entry_count", entry_count as u64, CHANGE_ENTRY_COUNT_MAX as u64)?;
@@ -320,16 +358,19 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
         }
         None => None,
     };
-    let saved = match save_entries(call, (header, merge), directives, entries, lock_check).await? {
+    let saved = match commit_entries(call, (header, merge), directives, entries, lock_check, shelve)
+        .await?
+    {
         Ok(saved) => saved,
         Err(refusal) => return Ok(create_error_response(&refusal)),
     };
-    let envelope = ChangeReply { versions: Vec::new(), change: saved[0].version.change_id };
+    let mut saved = saved.peekable();
+    let change = saved.peek().expect("one version for each entry").version.change;
+    let envelope = ChangeReply { versions: Vec::new(), change };
     let mut filter_message = super::listings::create_message_filter(call);
-    let versions =
-        serialize_elements(saved.into_iter().map(describe_saved).map(move |mut saved| {
-            filter_message(&mut saved.version);
-            saved
-        }));
+    let versions = serialize_elements(saved.map(move |mut saved| {
+        filter_message(&mut saved.version);
+        saved
+    }));
     Ok(create_array_response(StatusCode::CREATED, &envelope, versions))
 }

@@ -21,7 +21,7 @@ pub async fn get_ticket(call: &mut Call) -> HandlerResult {
     call.service.node.read_content(&version, 0..0).await?.parts.try_next().await?;
     let ticket = call.service.secret.create_ticket(
         &call.principal.identity,
-        &version.entry.path,
+        version.entry.get_target().0,
         version.id,
     );
     reply_json(&TicketReply { version: version.id, ticket })

@@ -349,11 +349,12 @@ impl Catalog {
         let next = self.tables.scan_entries(after..end, |_, entry| {
             let entry = self.tables.require(entry.to_entry(None))?;
             if let Some(content) = entry.content.filter(|_| is_selected(entry.storage_key)) {
+                let (path, parents) = entry.get_target();
                 references.push(ContentReference {
                     key: entry.storage_key,
                     content,
-                    partition: self.get_partition(entry.path.get_depot()),
-                    first_parent: entry.parents.first().copied(),
+                    partition: self.get_partition(path.get_depot()),
+                    first_parent: parents.first().copied(),
                 });
             }
             scanned_count += 1;

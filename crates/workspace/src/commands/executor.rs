@@ -189,6 +189,9 @@ pub async fn execute_edit(
     for path in &plan.respelled_paths {
         constraints.add_spelling_locks(&mut changes, &workspace.state, path)?;
     }
+    if plan.skips_locks {
+        changes = LockChanges { obsolete: changes.obsolete, ..LockChanges::default() };
+    }
     let mut locks = LockNotices::default();
     let is_rewritten =
         |write: &&Write| write.file.is_open && write.local.is_some() && write.value.is_some();

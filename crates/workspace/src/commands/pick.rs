@@ -230,6 +230,40 @@ async fn check_synced(
     Err(create_unsynced_error(&file.path, &heads))
 }
 
+/// Sets `ours` of each of `files`, whose versions are those of `source`. With `start_ids`, the versions
+/// that the change starts from by key, it refuses a working file that needs a sync.
+pub(crate) async fn locate_files(
+    workspace: &Workspace,
+    [depot, source]: [&Depot<'_>; 2],
+    constraints: &Constraints,
+    files: &mut Vec<FileSides>,
+    start_ids: Option<&HashMap<String, VersionId>>,
+) -> Result<()> {
+    let is_own = source.prefix == depot.prefix;
+    let moved_keys = find_moved_ids(&workspace.state, if is_own { &[] } else { files })?;
+    let locate_file = async |file: &FileSides| {
+        let id = file.base.as_ref().and_then(|base| base.source.file_id);
+        let location = match id.and_then(|id| moved_keys.get(&id)) {
+            Some(key) => observe_keys(workspace, [&**key])?.remove(0).into(),
+            None if is_own => locate_own_file(workspace, depot, file).await?,
+            None => locate_branch_file(workspace, depot, source, file).await?,
+        };
+        let Location { working, .. } = &location;
+        check_included(&constraints.included, &working.key, &working.file.path)?;
+        check_unpinned(&constraints.prefix, &constraints.pins, [&*working.key].into_iter())?;
+        if let Some(start_ids) = start_ids
+            && (working.get_value() != file.get_saved_values()[0] || file.is_renamed())
+        {
+            let start = file.base.as_ref().or(file.theirs.as_ref());
+            let start_id = start.and_then(|saved| start_ids.get(saved.get_key()));
+            check_synced(depot, start_id.copied(), working).await?;
+        }
+        Ok(location)
+    };
+    let locations = map_concurrently(&*files, locate_file).await?;
+    assign_working_files(workspace, files, &locations)
+}
+
 async fn apply_edits(
     workspace: &mut Workspace,
     [depot, source]: [&Depot<'_>; 2],
@@ -252,28 +286,8 @@ async fn apply_edits(
         }));
     }
     let mut files = pair_files(base, theirs);
-    let is_own = source.prefix == depot.prefix;
-    let moved_keys = find_moved_ids(&workspace.state, if is_own { &[] } else { &files })?;
-    let locate_file = async |file: &FileSides| {
-        let id = file.base.as_ref().and_then(|base| base.source.file_id);
-        let location = match id.and_then(|id| moved_keys.get(&id)) {
-            Some(key) => observe_keys(workspace, [&**key])?.remove(0).into(),
-            None if is_own => locate_own_file(workspace, depot, file).await?,
-            None => locate_branch_file(workspace, depot, source, file).await?,
-        };
-        let Location { working, .. } = &location;
-        check_included(&constraints.included, &working.key, &working.file.path)?;
-        check_unpinned(&constraints.prefix, &constraints.pins, [&*working.key].into_iter())?;
-        if working.get_value() != file.get_saved_values()[0] || file.is_renamed() {
-            let start = file.base.as_ref().or(file.theirs.as_ref());
-            let start_id = start.and_then(|saved| start_ids.get(saved.get_key()));
-            check_synced(depot, start_id.copied(), working).await?;
-        }
-        Ok(location)
-    };
-    let locations = map_concurrently(&files, locate_file).await?;
-    assign_working_files(workspace, &mut files, &locations)?;
-    let options = MergeOptions { policy, overrides_renames: true, is_replacement: false };
+    locate_files(workspace, [depot, source], constraints, &mut files, Some(&start_ids)).await?;
+    let options = MergeOptions { policy, overrides_renames: true, ..MergeOptions::default() };
     let MergeOutcome { conflicts, unmergeable, edit } =
         merge_into_workspace(workspace, depot, constraints, files, options).await?;
     Ok(PickReport { change, conflicts, unmergeable, edit })

@@ -66,7 +66,7 @@ use crate::remote::rights::Rights;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::Update;
-use crate::state::file::FileState;
+use crate::state::file::{FileState, HeadsByKey};
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::working_copy::ignore::{IgnoreRules, PATTERN_FILE_BYTES_MAX};
 use crate::working_copy::scan::{Candidate, Scan, scan_files};
@@ -460,6 +460,22 @@ async fn check_completion(depot: &Depot<'_>, id: &str, has_edits: bool) -> Resul
     Err(Error::Workspace(format!("operation={id:?} {problem}")))
 }
 
+/// Gives `unsaved` their sources and parents, unless it adds a refusal to `report`. Returns the result of
+/// `fetch_neighbors`.
+pub(crate) async fn link_unsaved_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    unsaved: &mut Vec<WorkingFile>,
+    options: &SaveOptions,
+    report: &mut SaveReport,
+) -> Result<HeadsByKey> {
+    detect_renames(&workspace.prefix, unsaved)?;
+    detect_edited_renames(workspace, depot, unsaved, options.confirm_renames).await?;
+    let heads = fetch_neighbors(workspace, depot, unsaved).await?;
+    choose_parents(workspace, depot, unsaved, &heads, options, report).await?;
+    Ok(heads)
+}
+
 /// Stores `unsaved`. `user` is known if they may need several changes.
 async fn save_unsaved(
     workspace: &mut Workspace,
@@ -473,10 +489,7 @@ async fn save_unsaved(
     if let Some(id) = options.completed_operation.as_ref().filter(|_| report.changes.is_empty()) {
         check_completion(depot, id, !unsaved.is_empty()).await?;
     }
-    detect_renames(&workspace.prefix, &mut unsaved)?;
-    detect_edited_renames(workspace, depot, &mut unsaved, options.confirm_renames).await?;
-    let heads = fetch_neighbors(workspace, depot, &unsaved).await?;
-    choose_parents(workspace, depot, &mut unsaved, &heads, options, report).await?;
+    let heads = link_unsaved_files(workspace, depot, &mut unsaved, options, report).await?;
     if report.is_refused() {
         return Ok(());
     }

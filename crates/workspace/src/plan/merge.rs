@@ -43,6 +43,8 @@ pub struct MergeOptions {
     pub overrides_renames: bool,
     /// Takes `ours` of the given files for `base`, so that they become `theirs`. Only paths can conflict.
     pub is_replacement: bool,
+    /// See `Plan::skips_locks`.
+    pub skips_locks: bool,
 }
 
 /// The result of `WorkingMerge::create_plan`.

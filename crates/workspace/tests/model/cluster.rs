@@ -197,6 +197,7 @@ impl Store {
         );
         self.contents.extend(hash.zip(bytes));
         Ok(Version {
+            shelf: None,
             id: change.get_version_id(index),
             file_id: FileId::default(),
             forced: false,

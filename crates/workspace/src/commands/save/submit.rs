@@ -73,6 +73,22 @@ fn create_save_entry(
     Ok(SaveEntry { path, parents, attributes, source, origin })
 }
 
+pub async fn create_save_entries(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    pending: &[PendingEntry],
+) -> Result<Vec<SaveEntry>> {
+    let entries = pending.iter().zip(find_stored_copies(depot, pending).await);
+    entries.map(|(entry, is_stored)| create_save_entry(workspace, entry, is_stored)).collect()
+}
+
+/// Returns the size of those of `pending` whose `entries` are uploads.
+pub fn sum_upload_bytes(pending: &[PendingEntry], entries: &[SaveEntry]) -> u64 {
+    let is_upload = |(_, entry): &(_, &SaveEntry)| matches!(entry.source, SaveSource::Upload(_));
+    let uploads = pending.iter().zip(entries).filter(is_upload);
+    uploads.filter_map(|(entry, _)| Some(entry.value?.content.size)).sum()
+}
+
 /// Returns the key and the last grant of each lock that `save` can end itself. That spares the
 /// command the two WAN round trips of a release.
 fn select_releases(save: &PendingSave) -> Vec<(String, LockRequestId)> {
@@ -99,9 +115,8 @@ async fn send_change(
     save: &PendingSave,
     is_forced: bool,
 ) -> Result<Vec<SavedVersion>> {
-    let entries = save.entries.iter().zip(find_stored_copies(depot, &save.entries).await);
-    let entries = entries.map(|(entry, is_stored)| create_save_entry(workspace, entry, is_stored));
-    let mut request = save.create_request(entries.collect::<Result<_>>()?);
+    let mut request =
+        save.create_request(create_save_entries(workspace, depot, &save.entries).await?);
     let lost_parents = workspace.state.get_or_default(setting::LOST_EDIT_PARENTS)?;
     for (pending, entry) in save.entries.iter().zip(&mut request.entries) {
         if list_origin_ids(pending).any(|id| lost_parents.contains(&id)) {
@@ -111,9 +126,7 @@ async fn send_change(
     if let Some(mark) = save.mark.clone() {
         request.set_operation_mark(mark);
     }
-    let is_upload = |(_, entry): &(_, &SaveEntry)| matches!(entry.source, SaveSource::Upload(_));
-    let uploads = save.entries.iter().zip(&request.entries).filter(is_upload);
-    let upload_bytes = uploads.filter_map(|(entry, _)| Some(entry.value?.content.size)).sum();
+    let upload_bytes = sum_upload_bytes(&save.entries, &request.entries);
     let prefix = fold_path(workspace.prefix.as_str());
     let releases = select_releases(save).into_iter();
     let options = CommitOptions {

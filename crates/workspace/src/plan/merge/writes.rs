@@ -31,6 +31,8 @@ fn create_version_write(working: WorkingFile, version: Source, value: FileValue)
     // An unsaved change of case stays unsaved work.
     let is_respelled = file.source.is_some() && !version.path.as_str().ends_with(&file.path);
     let source = Some(version).filter(|_| is_respelled || Some(value) != file.get_base_value());
+    // A shelved version is in no history, so no saved one may name it.
+    let source = source.filter(|source| !source.path.is_shelf_path());
     let target = FileState { source, is_removed: false, ..file.clone() };
     working.create_write_from(target, Some(value), WriteSource::Version(reference.into()))
 }
@@ -80,7 +82,7 @@ impl WorkingMerge {
     ) -> Result<Plan> {
         let taken_keys: HashSet<_> =
             results.iter().flatten().map(|entry| entry.path.get_key().as_str()).collect();
-        let mut plan = Plan::default();
+        let mut plan = Plan { skips_locks: self.options.skips_locks, ..Plan::default() };
         for (index, (file, result)) in self.files.iter().zip(results).enumerate() {
             let ours = file.ours.as_ref();
             let removal = ours.filter(|ours| !taken_keys.contains(&*ours.key));
