@@ -10,6 +10,7 @@ use deltastore_client::{
 use deltastore_model::{FileMode, fold_path, has_conflict};
 use parking_lot::Mutex;
 
+use crate::lockable::LockableFiles;
 use crate::source::{Difference, FileValue, Level, Source, Target};
 
 /// Shorter than any restore, after which a number may name another tree.
@@ -19,6 +20,11 @@ pub struct ClusterSource {
     client: Client,
     prefix: String,
     position_check_time: Mutex<Instant>,
+}
+
+pub struct MountedTree {
+    tree: Tree,
+    lockable_files: LockableFiles,
 }
 
 /// Returns `None` if all `heads` of a file in `tree` are deletions.
@@ -93,9 +99,9 @@ impl ClusterSource {
 }
 
 impl Source for ClusterSource {
-    type Tree = Tree;
+    type Tree = MountedTree;
 
-    async fn open_tree(&self, target: Target) -> Result<(Tree, Revision)> {
+    async fn open_tree(&self, target: Target) -> Result<(MountedTree, Revision)> {
         let tree = match target {
             Target::Latest => self.open_latest().await?,
             Target::Change(change) => {
@@ -104,24 +110,30 @@ impl Source for ClusterSource {
             }
             Target::Tag(name) => self.open_selected(TreeSelector::Tag(name)).await?,
         };
-        let revision = match &tree.tag {
-            Some(tag) => self.check_tag(tag).map(|()| Revision::Tag(tag.tag.name.clone()))?,
-            None => self
-                .check_complete(tree.position.number)
-                .await
-                .map(|()| Revision::Number(tree.position.number))?,
+        let number = tree.position.number;
+        let check_revision = async {
+            match &tree.tag {
+                Some(tag) => self.check_tag(tag).map(|()| Revision::Tag(tag.tag.name.clone())),
+                None => self.check_complete(number).await.map(|()| Revision::Number(number)),
+            }
         };
+        let (revision, lockable_files) =
+            futures::join!(check_revision, LockableFiles::fetch_inherited(&self.client, &tree));
+        let (revision, lockable_files) = (revision?, lockable_files?);
         if tree.is_partial {
             tracing::warn!(
                 "the token may read only a part of prefix={:?}, and the rest is absent",
                 self.prefix
             );
         }
-        Ok((tree, revision))
+        Ok((MountedTree { tree, lockable_files }, revision))
     }
 
-    async fn list_directory(&self, tree: &Tree, path: &str) -> Result<Level> {
+    async fn list_directory(&self, tree: &MountedTree, path: &str) -> Result<Level> {
+        let MountedTree { tree, lockable_files } = tree;
         let listing = self.client.list_directory(tree, path).await?;
+        let lockable_rules =
+            lockable_files.fetch_rules(&self.client, tree, (path, &listing.files)).await?;
         if self.position_check_time.lock().elapsed() >= POSITION_CHECK_INTERVAL {
             self.check_position(tree).await?;
         }
@@ -137,10 +149,12 @@ impl Source for ClusterSource {
         Ok(Level {
             files: listing.files.into_iter().filter_map(convert_file).collect(),
             subdirectories: listing.subdirectories,
+            lockable_rules,
         })
     }
 
-    async fn compare_trees(&self, old: &Tree, new: &Tree) -> Result<Vec<Difference>> {
+    async fn compare_trees(&self, old: &MountedTree, new: &MountedTree) -> Result<Vec<Difference>> {
+        let (old, new) = (&old.tree, &new.tree);
         self.check_position(old).await?;
         let new_files = self.client.list_changed_files(old, new, &self.prefix).await?;
         let paths = Vec::from_iter(new_files.iter().map(|file| file.path.clone()));
@@ -153,6 +167,10 @@ impl Source for ClusterSource {
             )
         };
         Ok(old_files.into_iter().zip(new_files).filter_map(compare_files).collect())
+    }
+
+    fn has_equal_inherited_rules(&self, old: &MountedTree, new: &MountedTree) -> bool {
+        old.lockable_files.inherited == new.lockable_files.inherited
     }
 
     async fn read_contents(&self, versions: &[VersionReference]) -> Vec<Result<Bytes>> {

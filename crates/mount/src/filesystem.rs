@@ -133,6 +133,7 @@ impl<S: Source> Volume<S> {
                 (0o777 & mask, 0, self.namespace.get_directory_time(folded_path))
             }
             Kind::File(file) => {
+                let mask = if file.is_lockable { mask & !0o222 } else { mask };
                 let permissions = match file.mode {
                     FileMode::Regular => 0o666 & mask,
                     FileMode::Executable => 0o666 & mask | (0o444 & mask) >> 2,

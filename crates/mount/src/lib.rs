@@ -11,6 +11,7 @@ mod control;
 mod filesystem;
 mod history;
 mod listing;
+mod lockable;
 mod mount_point;
 mod namespace;
 mod passthrough;

@@ -18,6 +18,7 @@ use crate::source::{FileValue, Level};
 pub struct File {
     pub version: VersionReference,
     pub mode: FileMode,
+    pub is_lockable: bool,
     pub time: SystemTime,
     /// The version that an update replaced, as the base of a delta.
     pub base: Option<Arc<VersionReference>>,
@@ -61,8 +62,8 @@ impl Kind {
         match (self, other) {
             (Self::Directory { .. }, Self::Directory { .. }) => true,
             (Self::File(left), Self::File(right)) => {
-                (left.version.content, left.mode, left.time)
-                    == (right.version.content, right.mode, right.time)
+                (left.version.content, left.mode, left.is_lockable, left.time)
+                    == (right.version.content, right.mode, right.is_lockable, right.time)
             }
             _ => false,
         }
@@ -91,7 +92,7 @@ fn convert_level(
     level: &Level,
     history: &History,
 ) -> impl Iterator<Item = (String, Kind)> {
-    let mut entries = BTreeMap::new();
+    let (mut entries, rules) = (BTreeMap::new(), level.lockable_rules.as_ref());
     for name in &level.subdirectories {
         let kind = Kind::create_directory(format!("{path}{name}/"));
         entries.insert(fold_path(name), (name.clone(), kind));
@@ -111,6 +112,8 @@ fn convert_level(
                 Kind::File(File {
                     version: version.clone(),
                     mode: *mode,
+                    is_lockable: rules
+                        .is_some_and(|rules| rules.matches_path(file_path.get_folded())),
                     time,
                     base,
                     is_requested,

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use crate::history::{History, list_ancestors};
 use crate::listing::{Inode, Kind, Listing};
+use crate::lockable::find_governed_directory;
 use crate::source::{Level, Source, Target};
 
 pub const ROOT_NUMBER: u64 = 1;
@@ -146,6 +147,14 @@ impl<S: Source> Namespace<S> {
         let differences = self.source.compare_trees(&old_tree, &tree).await?;
         let paths = differences.iter().map(|difference| difference.path.get_folded());
         let directories: HashSet<&str> = paths.flat_map(list_ancestors).collect();
+        let governed: HashSet<&str> =
+            differences.iter().filter_map(|item| find_governed_directory(&item.path)).collect();
+        let has_other_rules = !self.source.has_equal_inherited_rules(&old_tree, &tree);
+        let is_affected = |folded_path: &str| {
+            has_other_rules
+                || directories.contains(folded_path)
+                || list_ancestors(folded_path).any(|directory| governed.contains(directory))
+        };
         let mut levels = HashMap::<String, Level>::new();
         // Programs may list further directories of the old tree during these requests.
         let (mut state, affected) = loop {
@@ -154,7 +163,7 @@ impl<S: Source> Namespace<S> {
                 let affected = state
                     .listings
                     .iter()
-                    .filter(|(_, listing)| directories.contains(&*fold_path(&listing.path)));
+                    .filter(|(_, listing)| is_affected(&fold_path(&listing.path)));
                 let affected =
                     Vec::from_iter(affected.map(|(&number, listing)| (number, listing.clone())));
                 let paths = affected.iter().map(|(_, listing)| &listing.path);

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use deltastore_client::{ChangeSelector, Result, Revision, VerifiedFile, VersionReference};
 use deltastore_model::{FileMode, FilePath};
+use deltastore_workspace::LockableRules;
 use serde::{Deserialize, Serialize};
 
 /// Names the tree to mount.
@@ -25,6 +26,8 @@ pub enum FileValue {
 pub struct Level {
     pub files: Vec<(FilePath, FileValue)>,
     pub subdirectories: Vec<String>,
+    /// The files that these match have no write bits.
+    pub lockable_rules: Option<LockableRules>,
 }
 
 /// A file whose content, mode or spelling differs between two trees.
@@ -74,6 +77,9 @@ pub trait Source: Send + Sync + 'static {
         old: &Self::Tree,
         new: &Self::Tree,
     ) -> impl Future<Output = Result<Vec<Difference>>> + Send;
+
+    /// Returns whether the lockable files that `compare_trees` omits are equal.
+    fn has_equal_inherited_rules(&self, old: &Self::Tree, new: &Self::Tree) -> bool;
 
     /// See `Client::read_contents`.
     fn read_contents(

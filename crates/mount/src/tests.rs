@@ -94,6 +94,10 @@ impl Source for MemorySource {
         Ok(names.into_iter().filter_map(compare_file).collect())
     }
 
+    fn has_equal_inherited_rules(&self, _: &usize, _: &usize) -> bool {
+        true
+    }
+
     async fn read_contents(&self, versions: &[VersionReference]) -> Vec<Result<Bytes>> {
         let outcome = self.send_request().await;
         self.batch_count.fetch_add(1, SeqCst);

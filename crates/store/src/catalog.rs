@@ -24,6 +24,7 @@ mod record;
 mod recovery;
 mod restamps;
 mod stamp_digests;
+mod spellings;
 mod tables;
 mod timeline;
 pub mod trees;

@@ -27,6 +27,7 @@ pub use self::names::{
     DIRECTORY_MARKER, IGNORE_FILE, LOCKABLE_FILE, STATE_DIRECTORY, check_name, check_portable_path,
 };
 pub use self::paths::quote_argument;
+pub use self::plan::constraints::LockableRules;
 pub use self::plan::merge::PickPolicy;
 pub use self::plan::merge_trees::{
     Merged, MergedFile, MergedTree, PathConflict, Side, merge_trees,
@@ -41,6 +42,7 @@ pub use self::report::*;
 pub use self::selection::Selection;
 pub use self::state::file::{FileMode, FileState, FileValue};
 pub use self::state::pins::Pin;
+pub use self::state::setting::PatternFile;
 pub use self::state::{PageFile, StateFile};
 pub use self::working_copy::ignore::check_patterns;
 pub use self::working_copy::{

@@ -94,6 +94,36 @@ async def test_each_tree_equals_its_clone_and_only_changed_files_get_new_times(c
         assert describe_tree(root) == trees[0]
 
 
+async def test_lockable_files_and_mixed_spellings_equal_their_clone(cluster, tmp_path):
+    admin, root = cluster.nodes[0].client, tmp_path / "mount"
+    names = ["ART/a.psd", "Art/deep/b.psd", "Art/deep/c.png", "Art/DEEP/a.png", "tie/a", "TIE/b"]
+    files = dict.fromkeys(names, b"1") | {"Art/deep/.deltastorelockable": b"*.png\n!b.psd\n"}
+    await save_change(admin, {f"mixed/main/{name}": content for name, content in files.items()})
+    above = await admin.save_file("mixed/.deltastorelockable", b"*.psd\n")
+    await save_change(admin, {f"mixed/main/ART/new/{index}.png": b"2" for index in range(4)})
+    await admin.save_file("mixed/main/.deltastorelockable", b"new/\n")
+    await admin.save_file("mixed/.deltastorelockable", b"tie\n", [above])
+    trees = {
+        number: await clone_tree(admin, "mixed/main", tmp_path / number, "--change", number)
+        for number in "12345"
+    }
+    assert {"Art/deep/a.png", "TIE/a"} <= trees["1"].keys() and "ART/deep/b.psd" in trees["3"]
+    assert [trees[number]["Art/a.psd"][0] & 0o200 for number in "12"] == [0o200, 0]
+    async with open_mount(admin, "mixed/main", root, "--change", "1") as mount:
+        for number in "123454321":
+            await mount.update_tree("--change", number)
+            assert describe_tree(root) == trees[number], number
+
+    # In a branch, inherited and stored files each have one spelling of `new`.
+    await run_cli(admin, "branch", "create", "mixed/main", "mixed/release")
+    await admin.save_file("mixed/release/ART/NEW/+.png", b"3")
+    reader = await create_user(admin, read=["mixed/main/art/new/", "mixed/main/tie/"])
+    for client, prefix in (admin, "mixed/release"), (admin, "mixed"), (reader, "mixed/main/art/new"):
+        expected = await clone_tree(client, prefix, tmp_path / prefix.replace("/", "-"))
+        async with open_mount(client, prefix, root):
+            assert describe_tree(root) == expected, prefix
+
+
 @pytest.mark.parametrize("options", [(), ("--passthrough",)])
 async def test_open_files_and_directories_stay_right_across_an_update(cluster, tmp_path, options):
     admin, rng, prefix = cluster.nodes[0].client, Random(2), f"open{len(options)}/main"

@@ -200,7 +200,7 @@ pub struct TreePageQuery {
     /// Selects only the files whose heads are others at this number, in no particular order.
     pub from: Option<u64>,
     /// Selects only the files with content in the directory `prefix`, and the first such file of each
-    /// subdirectory.
+    /// subdirectory, or all of them if they may spell it differently.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub shallow: bool,
     /// In place of `number`, selects the files in which this tag differs from its base.

@@ -161,7 +161,7 @@ impl Transaction<'_> {
         }
         let destination = branch.get_folded_destination();
         let mut marker = DefectMarker::new(tables);
-        marker.add_destination(&destination)?;
+        marker.add_destination(&branch.destination)?;
         marker.into_marks().put_keys(&mut self.batch);
         self.load_depot(depot)?;
         let (id, site) = (branch.compute_id(), site.clone());

@@ -7,12 +7,13 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use deltastore_model::{
-    ChangeNumber, Entry, Error, ErrorCode, PathPrefix, PathRange, create_collision_error,
+    ChangeNumber, Entry, Error, ErrorCode, FilePath, PathPrefix, PathRange, create_collision_error,
     has_conflict,
 };
 
 use super::files::File;
 use super::numbers::NumberRow;
+use super::spellings::NewSpellings;
 use super::tables::Tables;
 use super::trees::TreeReader;
 use super::{Catalog, keys};
@@ -22,17 +23,19 @@ use crate::index::{IndexBatch, IndexBytes};
 /// A longer path is a suspect, because it may exceed the limit in a branch.
 pub(super) const SHORT_PATH_BYTES_MAX: usize = 512;
 
-/// The keys of new suspects and directories.
+/// The keys of new suspects, directories and spellings.
 #[derive(Default)]
 pub(super) struct DefectMarks {
     suspects: BTreeSet<IndexBytes>,
     directories: BTreeSet<IndexBytes>,
+    spellings: NewSpellings,
 }
 
 impl DefectMarks {
     pub fn put_keys(&self, batch: &mut IndexBatch) {
         self.suspects.iter().for_each(|key| batch.put(key, &[]));
         self.directories.iter().for_each(|key| batch.put_unordered(key, &[]));
+        self.spellings.put_keys(batch);
     }
 }
 
@@ -56,6 +59,10 @@ impl<'a> DefectMarker<'a> {
     pub fn add_suspect(&mut self, folded_path: &str) {
         let key = keys::create_path_key(keys::SUSPECT_TABLE, folded_path.as_bytes());
         self.marks.suspects.insert(key);
+    }
+
+    pub fn add_spelling(&mut self, path: &FilePath) -> Result<()> {
+        self.marks.spellings.add_file(self.tables, path)
     }
 
     /// Records the directories above `folded_path`. One that is a file, stored or in the sorted
@@ -98,9 +105,11 @@ impl<'a> DefectMarker<'a> {
         Ok(())
     }
 
-    /// Adds the folded destination of a new branch. Its stored files have raced the branch, and were
+    /// Adds the destination of a new branch. Its stored files have raced the branch, and were
     /// marked without regard to the inherited ones.
-    pub fn add_destination(&mut self, destination: &str) -> Result<()> {
+    pub fn add_destination(&mut self, destination: &FilePath) -> Result<()> {
+        self.marks.spellings.add_destination(self.tables, destination)?;
+        let destination = &format!("{}/", destination.get_folded());
         self.add_directories(destination, &[])?;
         let tables = self.tables;
         let scan = tables.scan_files(&PathRange::for_prefix(destination), 0, |file| {

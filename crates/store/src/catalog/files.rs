@@ -26,7 +26,7 @@ const SCAN_COUNT_MAX: usize = 512;
 pub(super) struct Layer {
     pub branch: Arc<StoredBranch>,
     /// The bytes of a path that `source_prefix` replaces.
-    prefix_length: usize,
+    pub prefix_length: usize,
     source_prefix: Vec<u8>,
 }
 

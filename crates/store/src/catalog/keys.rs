@@ -30,6 +30,8 @@ pub(super) const BRANCH_TABLE: &[u8] = b"b";
 pub(super) const FILE_TABLE: &[u8] = b"F";
 /// Folded path -> nothing, if a file or a destination is below it.
 pub(super) const DIRECTORY_TABLE: &[u8] = b"Y";
+/// Folded directory, 0, and a spelling of it -> nothing.
+pub(super) const SPELLING_TABLE: &[u8] = b"O";
 /// Folded path -> nothing, if it may be a defect of some tree.
 pub(super) const SUSPECT_TABLE: &[u8] = b"c";
 

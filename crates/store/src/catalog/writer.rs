@@ -122,6 +122,7 @@ impl EntryPlanner<'_> {
         }
         let older_heads = tables.plan_older_heads(file.state.as_ref(), parent_addresses)?;
         if path.get_system_name().is_none() && !path.is_shelf_path() {
+            self.marker.add_spelling(path)?;
             let has_other_heads = match &file.state {
                 Some(_) => older_heads != OlderHeads::Listed(SmallVec::new()),
                 None => {

@@ -32,14 +32,14 @@ impl LockableRules {
         files.iter().map(parse_file).collect::<Result<_>>().map(Self)
     }
 
-    pub fn is_lockable(&self, prefix: &Prefix, key: &str) -> bool {
+    pub(crate) fn is_lockable(&self, prefix: &Prefix, key: &str) -> bool {
         !self.0.is_empty()
             && !is_marker(key)
             && self.matches_path(&(fold_path(prefix.as_str()) + key))
     }
 
     /// A pattern that matches the folded server `path` overrides one that matches a directory of it.
-    fn matches_path(&self, path: &str) -> bool {
+    pub fn matches_path(&self, path: &str) -> bool {
         let find_decision = |(path, is_directory): (&str, bool)| {
             let levels = self.0.iter().rev().filter(|(prefix, _)| path.starts_with(prefix));
             levels.filter_map(|(_, rules)| rules.match_path(path, is_directory)).next()

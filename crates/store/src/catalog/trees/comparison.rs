@@ -29,7 +29,8 @@ pub enum FileSelection {
     /// Like `Changed`, within the set. Other files affect neither the page nor its cursor.
     ChangedWithin(PathSet, Option<ComparisonCursor>),
     /// Within the set, the files with content at the higher number that lie directly under the prefix,
-    /// and the first such file of each subdirectory. The lower number is 0.
+    /// and the first such file of each subdirectory, or all if their spellings may differ.
+    /// The lower number is 0.
     Directory(PathSet, Option<ComparisonCursor>),
     /// These files in this order, whether they differ or not. The page may end before the last.
     Paths(Vec<FilePath>),
@@ -188,13 +189,15 @@ impl Comparison<'_> {
         Ok(is_live)
     }
 
-    /// Skips the rest of each subdirectory of the first `prefix_length` bytes once it has added a file.
+    /// Skips the rest of each subdirectory of the first `prefix_length` bytes once it has added a file,
+    /// unless its files may spell it differently.
     fn scan_directory(
         &mut self,
         prefix_length: usize,
         mut first_path: String,
     ) -> Result<Option<ComparisonCursor>> {
         let (tables, mut deletions) = (self.reader.tables, KnownDeletions::default());
+        let mut mixed_directory = String::new();
         for range in self.ranges {
             while let Some(remainder) = range.intersect(&PathRange::starting_at(&first_path)) {
                 let flow = tables.scan_files(&remainder, self.rows[1].number, |file| {
@@ -202,12 +205,19 @@ impl Comparison<'_> {
                         return Ok(ControlFlow::Break((file.folded_path, true)));
                     }
                     let (is_live, path) =
-                        (self.add_live_file(&file, &mut deletions)?, file.folded_path);
+                        (self.add_live_file(&file, &mut deletions)?, &file.folded_path);
                     let Some(end) = path[prefix_length..].find('/').filter(|_| is_live) else {
                         return Ok(ControlFlow::Continue(()));
                     };
+                    let directory = &path[..prefix_length + end];
+                    if directory == mixed_directory
+                        || tables.has_mixed_spellings(directory, &file)?
+                    {
+                        directory.clone_into(&mut mixed_directory);
+                        return Ok(ControlFlow::Continue(()));
+                    }
                     // '0' follows '/', so it bounds the paths of a directory.
-                    Ok(ControlFlow::Break((format!("{}0", &path[..prefix_length + end]), false)))
+                    Ok(ControlFlow::Break((format!("{directory}0"), false)))
                 })?;
                 let ControlFlow::Break((folded_path, is_complete)) = flow else { break };
                 if is_complete {
