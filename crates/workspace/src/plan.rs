@@ -176,6 +176,8 @@ pub struct Plan {
     pub writes: Vec<Write>,
     /// The paths whose last names get another case afterwards. `execute_edit` takes their locks too.
     pub respelled_paths: BTreeSet<String>,
+    /// The files that a pinned sync replaces by a version other than a child of theirs.
+    pub distant_keys: BTreeSet<String>,
     /// Set by `rm --force`: no copy is kept of a content that no site confirms.
     pub may_lose_contents: bool,
     /// Makes `execute_edit` take no lock.

@@ -48,6 +48,35 @@ fn a_second_workspace_downloads_only_what_is_damaged() {
 }
 
 #[test]
+fn a_sync_back_starts_from_a_cached_ancestor() {
+    let cluster = DevCluster::start(2, 1);
+    let (author, mut content) = (User::create_clone(&cluster, "a"), create_content(1, 5 << 20));
+    let mut versions = Vec::new();
+    // Only a delta from the last version is long.
+    for (seed, length) in [(2, 100), (3, 100), (4, 100), (5, 100), (6, 1 << 20)] {
+        content[..length].copy_from_slice(&create_content(seed, length));
+        author.save_file("level", &content, 0);
+        versions.push(content.clone());
+    }
+    let proxy = Proxy::start(&cluster.get_urls("a"), |_| Verdict::Forward);
+    let bisector = User::new(&cluster, "a").use_proxy(&proxy);
+    bisector.run_json(&["clone", "game", ".", "--change", "2"], 0);
+    let count_sync_bytes = |number: usize| {
+        proxy.take_byte_count();
+        bisector.run_json(&["sync", "--change", &number.to_string()], 0);
+        assert!(fs::read(bisector.root.join("level")).unwrap() == versions[number - 1]);
+        proxy.take_byte_count()
+    };
+    count_sync_bytes(5);
+    assert!(count_sync_bytes(4) < METADATA_BYTES_MAX);
+    count_sync_bytes(5);
+    assert!(count_sync_bytes(1) > 1 << 20);
+    bisector.damage_cache();
+    count_sync_bytes(5);
+    count_sync_bytes(3);
+}
+
+#[test]
 fn a_purged_or_unreadable_version_is_not_served() {
     let (cluster, author, first) = start_with_clone();
     let token = author.create_token(&["--read=game/"]);

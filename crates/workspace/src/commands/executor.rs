@@ -6,6 +6,7 @@
 //! and names get their case; both steps depend on the state alone, so that they can be repeated.
 
 pub(crate) mod aliases;
+mod cached_ancestors;
 mod ignore_files;
 mod local_bases;
 pub(crate) mod permissions;
@@ -150,7 +151,7 @@ pub async fn apply_plan(
     let replacing = record_replacements(workspace, &plan.writes, &mut plan.update)?;
     commit_intentions(workspace, &mut plan)?;
     let (mut update, mut absent_keys) = (Update::default(), HashSet::new());
-    let mut results = perform_writes(workspace, depot, &plan.writes).await?;
+    let mut results = perform_writes(workspace, depot, &plan).await?;
     finish_replacements(workspace, (&plan.writes, &mut results), replacing, &mut update);
     for (write, result) in plan.writes.iter().zip(&results) {
         record_result(write, result, &mut update, &mut applied);

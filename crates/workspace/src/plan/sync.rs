@@ -282,6 +282,11 @@ impl SyncPlanner<'_> {
                 return self.plan.update.put_file(key, &mark_unreported(rebased, &file));
             }
             Ok(Action::Write) => {
+                let is_parent = |id| heads.iter().any(|head| head.parents.contains(&id));
+                if self.report.pin.is_some() && file.get_base_id().is_some_and(|id| !is_parent(id))
+                {
+                    self.plan.distant_keys.insert(key.into());
+                }
                 let file = mark_unreported(postpone_file(file.clone(), heads), &file);
                 let working = WorkingFile { key: key.into(), file, local: local.ok().flatten() };
                 return self.plan.writes.push(working.create_write(target));

@@ -8,10 +8,11 @@ use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionRef
 use deltastore_model::VersionId;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
 
+use crate::commands::executor::cached_ancestors::find_cached_ancestors;
 use crate::commands::executor::local_bases::{DownloadBase, find_download_bases};
 use crate::names::STATE_DIRECTORY;
 use crate::paths::list_ancestors;
-use crate::plan::{Write, WriteSource};
+use crate::plan::{Plan, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::state::file::{FileMode, FileValue};
 use crate::working_copy::installer::Installer;
@@ -49,6 +50,8 @@ struct Writer<'a> {
     shard_count: usize,
     /// By the index of a write that adds a file.
     download_bases: HashMap<usize, DownloadBase>,
+    /// By the index of a write. Such a base takes precedence over the working file.
+    cached_ancestors: HashMap<usize, LocalBase>,
     /// With the index of the write of each.
     installations: Vec<(usize, Installation)>,
     /// With the index of the installation of each.
@@ -104,8 +107,9 @@ impl Writer<'_> {
                     ))
                 };
                 let version = write.find_version(&workspace.prefix)?.ok_or_else(message)?;
-                let (output, base) =
-                    (self.choose_output_path(index, &version), find_local_base(workspace, write));
+                let output = self.choose_output_path(index, &version);
+                let base = self.cached_ancestors.remove(&index);
+                let base = base.or_else(|| find_local_base(workspace, write));
                 let base = base.or_else(|| find_local_base(workspace, old?));
                 self.downloads.push((
                     self.installations.len(),
@@ -236,11 +240,13 @@ fn finish_renames(
 pub async fn perform_writes(
     workspace: &Workspace,
     depot: Option<&Depot<'_>>,
-    writes: &[Write],
+    plan: &Plan,
 ) -> Result<Vec<WriteResult>> {
+    let writes = &plan.writes[..];
     if writes.is_empty() {
         return Ok(Vec::new());
     }
+    let cached_ancestors = find_cached_ancestors(depot, plan).await?;
     let (files, directory) = (&*workspace.files, get_download_directory(workspace));
     let shard_count = (writes.len() / FILE_COUNT_PER_SHARD).clamp(1, SHARD_COUNT_MAX);
     (0..shard_count).try_for_each(|shard| {
@@ -262,6 +268,7 @@ pub async fn perform_writes(
         directory,
         shard_count,
         download_bases: find_download_bases(workspace, writes),
+        cached_ancestors,
         installations,
         downloads,
         used_ids,
