@@ -31,7 +31,7 @@ pub use self::verified::VerifiedFile;
 
 pub const DEFAULT_BUDGET_BYTES: u64 = 20 << 30;
 /// A content up to this size is appended to a pack, and a larger one is a file of its own.
-const PACKED_BYTES_MAX: u64 = 64 << 10;
+pub const PACKED_BYTES_MAX: u64 = 64 << 10;
 const PACK_NAME: &str = "pack";
 /// The small contents of one append.
 const APPENDED_COUNT_MAX: usize = 128;

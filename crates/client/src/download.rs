@@ -7,6 +7,7 @@ mod cached;
 mod memory;
 mod output;
 mod partial;
+mod removal;
 mod served;
 mod spool;
 mod transfer;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use deltastore_cache::ContentCache;
+use deltastore_cache::{ContentCache, PACKED_BYTES_MAX};
 use deltastore_model::ContentHash;
 use deltastore_model::api::{
     self, CHUNK_BYTES, ReadEntry, ReadHeader, ReadRequest, ReadResult, Representation,
@@ -27,6 +28,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use hyper::Method;
 
+pub use self::removal::remove_temporary_file;
 use self::transfer::{Limits, Transfer};
 use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, plan_batches};
 use crate::client::run_blocking;
@@ -186,8 +188,8 @@ struct DownloadSet {
 
 /// A download after its batch.
 enum Stage {
-    /// Its output is complete and checked.
-    Written,
+    /// Its output is complete and checked. It has the content if the cache packs that.
+    Written(Option<Bytes>),
     Failed(Error),
     /// It has more chunks, or enough content to use several threads.
     Started(Chunk),
@@ -204,6 +206,16 @@ impl DownloadSet {
             cache.add_files(&Vec::from_iter(downloads.map(|d| (d.version.content, &*d.output))));
         }
         indexes.iter().map(|&index| (index, (self.finish)(index))).collect()
+    }
+
+    /// Like `finish_downloads`, for outputs whose contents are in memory.
+    fn finish_small_downloads(&self, contents: &[(usize, Bytes)]) -> Vec<(usize, Result<()>)> {
+        if let Some(cache) = &self.cache {
+            let get_content = |index: usize| self.downloads[index].version.content;
+            let contents = contents.iter().map(|(index, bytes)| (get_content(*index), &bytes[..]));
+            cache.add_contents(&Vec::from_iter(contents));
+        }
+        contents.iter().map(|&(index, _)| (index, (self.finish)(index))).collect()
     }
 
     /// Writes the output of download `index` without a request, if its base has the same content.
@@ -223,10 +235,17 @@ impl DownloadSet {
         match chunk {
             Ok(chunk) if size > CHUNK_BYTES || !chunk.is_complete(size) => Stage::Started(chunk),
             Ok(Chunk { representation, bytes, .. }) => {
-                match output::write_content(download, &representation, Arc::new(bytes), None) {
-                    Ok(()) => {
+                let result = match size <= PACKED_BYTES_MAX {
+                    true => output::write_small_content(download, &representation, bytes).map(Some),
+                    false => {
+                        output::write_content(download, &representation, Arc::new(bytes), None)
+                            .map(|()| None)
+                    }
+                };
+                match result {
+                    Ok(content) => {
                         self.progress.add_bytes(size);
-                        Stage::Written
+                        Stage::Written(content)
                     }
                     Err(error @ Error::InvalidReply(_)) => Stage::Mismatch(error),
                     Err(error) => Stage::Failed(error),
@@ -344,15 +363,18 @@ impl Client {
         let chunks = self.read_chunks(route, &set.window, &reads).await;
         let shared_set = set.clone();
         let use_chunks = move || {
-            let (mut written, mut results, mut started) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut written, mut contents) = (Vec::new(), Vec::new());
+            let (mut results, mut started) = (Vec::new(), Vec::new());
             for (index, chunk) in indexes.into_iter().zip(chunks) {
                 match shared_set.use_first_chunk(index, chunk) {
-                    Stage::Written => written.push(index),
+                    Stage::Written(None) => written.push(index),
+                    Stage::Written(Some(content)) => contents.push((index, content)),
                     Stage::Failed(error) => results.push((index, Err(error))),
                     Stage::Started(chunk) => started.push((index, Ok(chunk))),
                     Stage::Mismatch(error) => started.push((index, Err(error))),
                 }
             }
+            results.extend(shared_set.finish_small_downloads(&contents));
             results.extend(shared_set.finish_downloads(&written));
             (results, started)
         };
@@ -458,7 +480,13 @@ mod tests {
                 .into_iter()
                 .flatten();
             let write_content = |chunk: Chunk| {
-                output::write_content(&download, &chunk.representation, Arc::new(chunk.bytes), None)
+                let Chunk { representation, bytes, .. } = chunk;
+                let content =
+                    output::write_small_content(&download, &representation, bytes.clone());
+                let result =
+                    output::write_content(&download, &representation, Arc::new(bytes), None);
+                assert_eq!(content.ok().as_deref(), result.is_ok().then_some(&target[..]));
+                result
             };
             let check_output =
                 |_: &()| assert_eq!(std::fs::read(&download.output).unwrap(), target);

@@ -46,7 +46,7 @@ pub use deltastore_model::api::{
     ShelfDocument as ShelfSummary, ShelvedFile, TagDocument as TagSummary, TagReply as Tag,
     VersionDocument as Version,
 };
-pub use download::{Download, FinishDownload, LocalBase};
+pub use download::{Download, FinishDownload, LocalBase, remove_temporary_file};
 pub use error::{Error, Result, describe_causes};
 pub use history::list_predecessors;
 pub use hyper::Method;

@@ -5,11 +5,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use deltastore_delta::{
     Chain, DeltaError, Encoding, FileSource, ReadAt, SignatureBuilder, copy_and_hash,
 };
 use deltastore_model::api::{BATCH_CONTENT_BYTES_MAX, CHUNK_BYTES, Representation};
 
+use super::memory::decode_content;
 use super::partial::PartialFile;
 use super::{Download, check_hash};
 use crate::{Client, Error, Result, VersionReference};
@@ -75,6 +77,17 @@ pub(super) fn convert_decode_error(error: DeltaError, version: &VersionReference
     };
     let VersionReference { id, path, .. } = version;
     Error::InvalidReply(format!("version={id} of path={path:?} cannot be decoded: {cause}"))
+}
+
+/// Like `write_content`, and returns the content.
+pub(super) fn write_small_content(
+    download: &Download,
+    representation: &Representation,
+    bytes: Bytes,
+) -> Result<Bytes> {
+    let content = decode_content(download, representation, bytes)?;
+    let output = PartialFile::create(&download.output)?;
+    output.write_at(&content, 0).inspect_err(|_| drop(output.remove())).map(|()| content)
 }
 
 /// Writes the content that `bytes` represent to the output, and checks its hash. After a failure

@@ -25,6 +25,11 @@ fn open_output(path: &Path, truncates: bool) -> Result<File> {
     open_file().map_err(|error| Error::from_io(path, error))
 }
 
+#[cfg(target_os = "linux")]
+fn is_in_memory(file: &File) -> bool {
+    rustix::fs::fstatfs(file).is_ok_and(|volume| volume.f_type as u32 == libc::TMPFS_MAGIC as u32)
+}
+
 /// A file that several threads read and write at given offsets.
 pub(super) struct PartialFile {
     path: PathBuf,
@@ -70,11 +75,13 @@ impl PartialFile {
 
     /// Sets the length and reserves the blocks, which makes the writes cheaper and reports a full
     /// disk before the transfer. A file system that cannot reserve allocates during the writes.
+    /// So does tmpfs, where a reservation would take 0.5 ms for each MB before the rebuild starts.
     pub fn allocate(&self, length: u64) -> Result<()> {
         self.set_length(length)?;
         #[cfg(target_os = "linux")]
-        if let Err(error @ (rustix::io::Errno::NOSPC | rustix::io::Errno::DQUOT)) =
-            rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length)
+        if !is_in_memory(&self.file)
+            && let Err(error @ (rustix::io::Errno::NOSPC | rustix::io::Errno::DQUOT)) =
+                rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length)
         {
             self.set_length(0)?;
             return Err(self.convert_error(error.into()));

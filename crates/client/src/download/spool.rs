@@ -11,8 +11,8 @@ use deltastore_delta::{FileSource, ReadAt};
 use deltastore_model::api::{CHUNK_BYTES, Representation};
 use parking_lot::{Condvar, Mutex};
 
-use super::Download;
 use super::partial::PartialFile;
+use super::{Download, remove_temporary_file};
 use crate::Result;
 
 const DIGEST_BYTES: usize = blake3::OUT_LEN;
@@ -66,7 +66,7 @@ impl Spool {
     /// Removes the files that a spool of `download` may have beside its output.
     pub fn remove_files(download: &Download) {
         for suffix in [STATE_SUFFIX, ENCODINGS_SUFFIX] {
-            let _ = std::fs::remove_file(PartialFile::get_path(&download.output, suffix));
+            remove_temporary_file(&PartialFile::get_path(&download.output, suffix));
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use deltastore_delta::{ReadAt, compute_hash};
 use deltastore_model::api::{CHUNK_BYTES, Representation};
+use deltastore_scheduler::Phase;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 
@@ -246,6 +247,7 @@ impl Transfer {
         bytes: Arc<dyn ReadAt>,
     ) -> PassResult<()> {
         let _permit = self.set.limits.rebuilds.acquire().await;
+        let _phase = Phase::start("rebuild", || &self.get_download().version.path);
         let transfer = self.clone();
         let rebuild = move || {
             let download = transfer.get_download();

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use deltastore_client::{FileStat, Result};
+use deltastore_client::{FileStat, Result, remove_temporary_file};
 
 use super::platform::Directory;
 use crate::names::{STATE_DIRECTORY, create_temporary_name};
@@ -33,7 +33,7 @@ pub struct StagedFile {
 impl Drop for StagedFile {
     fn drop(&mut self) {
         if !self.path.as_os_str().is_empty() {
-            let _ = fs::remove_file(&self.path);
+            remove_temporary_file(&self.path);
         }
     }
 }
