@@ -118,7 +118,11 @@ async def test_lockable_files_and_mixed_spellings_equal_their_clone(cluster, tmp
     await run_cli(admin, "branch", "create", "mixed/main", "mixed/release")
     await admin.save_file("mixed/release/ART/NEW/+.png", b"3")
     reader = await create_user(admin, read=["mixed/main/art/new/", "mixed/main/tie/"])
-    for client, prefix in (admin, "mixed/release"), (admin, "mixed"), (reader, "mixed/main/art/new"):
+    for client, prefix in (
+        (admin, "mixed/release"),
+        (admin, "mixed"),
+        (reader, "mixed/main/art/new"),
+    ):
         expected = await clone_tree(client, prefix, tmp_path / prefix.replace("/", "-"))
         async with open_mount(client, prefix, root):
             assert describe_tree(root) == expected, prefix
