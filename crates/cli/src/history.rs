@@ -3,6 +3,7 @@
 mod branch;
 mod changes;
 mod diff;
+pub mod merge;
 mod pick;
 mod tag;
 
@@ -37,6 +38,8 @@ pub enum Command {
         #[arg(long)]
         force: bool,
     },
+    /// Apply all unmerged changes of another branch to the working files, for the next save
+    Merge(merge::MergeArguments),
     /// Create and list immutable manifests of one version per path
     #[command(subcommand)]
     Tag(tag::TagCommand),
@@ -71,6 +74,7 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
         Command::CherryPick { source, arguments, force } => {
             return pick::run_pick(Some((&source, force)), arguments, context);
         }
+        Command::Merge(arguments) => return merge::run_merge(arguments, context),
         Command::Tag(command) => tag::run_tag(command, context)?,
         Command::Branch(command) => branch::run_branch(command, context)?,
     }

@@ -5,6 +5,7 @@ mod import;
 mod locks;
 mod merge_tool;
 mod print;
+mod print_merge;
 mod session;
 mod shelves;
 pub mod store_paths;
@@ -25,7 +26,7 @@ use serde_json::json;
 use self::arguments::{CloneArguments, InnerCommand, SaveArguments, TargetArguments};
 pub use self::arguments::{Command, parse_time};
 use self::merge_tool::run_merge_tool;
-pub use self::print::Printer;
+pub use self::print::{LISTED_FILE_COUNT_MAX, Printer};
 pub use self::session::Session;
 use self::session::run_online;
 use self::shelves::{fetch_target_shelf, sync_with_shelf};
@@ -33,6 +34,7 @@ use self::templates::{Template, write_patterns};
 use crate::content_cache::attach_content_cache;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
+use crate::history::merge::resolve_merge;
 use crate::output::{ProgressBar, ask_question, can_ask, escape_text};
 
 /// Runs `operation` with a connection, and with a bar from `create_bar` for each transfer.
@@ -227,6 +229,9 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
         }
         InnerCommand::Resolve { path, take, message, into, tool, force } => {
             let path = session.convert_path(&path)?;
+            if let Some(status) = resolve_merge(&mut session, &path, take.as_deref(), force)? {
+                return Ok(status);
+            }
             let destination = into.map(|path| session.convert_path(&path)).transpose()?;
             let run_tool = tool.map(|tool| {
                 move |inputs: MergeInputs| {

@@ -1,16 +1,17 @@
 //! Branches. One of a numbered tree in the same depot is an entry of the depot log, and any other is
 //! stored as copies.
 
+mod ancestry;
 mod copy;
 
 use deltastore_model::api::{
-    self, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply, MergeDocument,
-    MergeQuery, MergeReply,
+    self, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
 };
 use deltastore_model::{ErrorCode, FilePath, fold_path};
 use hyper::Method;
 use serde::Serialize;
 
+pub use self::ancestry::{BranchPoint, MergeGraph};
 use self::copy::CopiedBranch;
 use crate::failover::Policy;
 use crate::routing::Route;
@@ -45,13 +46,11 @@ pub struct BranchReport {
     pub purged_paths: Vec<FilePath>,
 }
 
-/// The tree from which a directory was branched.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BranchSource {
+/// The tree from which a branch was copied.
+struct BranchSource {
     /// It ends with `/`.
-    pub directory: String,
-    /// A number of the source's depot, or the tag of a branch that is stored as copies.
-    pub revision: Revision,
+    directory: String,
+    revision: Revision,
 }
 
 /// Returns `prefix` as a directory: valid, in one depot, and ending with `/`.
@@ -61,11 +60,7 @@ pub fn normalize_prefix(prefix: &str) -> Result<String> {
 
 /// Returns the spelling of `path` below the directory `prefix`, whose spelling may differ.
 pub fn strip_directory<'a>(path: &'a FilePath, prefix: &str) -> &'a str {
-    strip_segments(path.as_str(), prefix)
-}
-
-fn strip_segments<'a>(text: &'a str, directory: &str) -> &'a str {
-    text.splitn(directory.matches('/').count() + 1, '/').last().unwrap_or_default()
+    path.as_str().splitn(prefix.matches('/').count() + 1, '/').last().unwrap_or_default()
 }
 
 fn format_message(source: &str, destination: &str, revision: &Revision) -> String {
@@ -171,35 +166,5 @@ impl Client {
     pub async fn list_branches(&self, prefix: &str) -> Result<Vec<Branch>> {
         let query = BranchesQuery { prefix: prefix.into() };
         Ok(self.query_depot::<BranchesReply>("/v1/branches", prefix, &query).await?.branches)
-    }
-
-    /// Returns the merge with the newest tree of `source` that `destination` has at `number`, or else now.
-    pub async fn find_last_merge(
-        &self,
-        source: &str,
-        destination: &str,
-        number: Option<u64>,
-    ) -> Result<Option<MergeDocument>> {
-        let query = MergeQuery {
-            source: source.into(),
-            destination: normalize_prefix(destination)?,
-            number,
-        };
-        Ok(self.query_depot::<MergeReply>("/v1/merge", &query.destination, &query).await?.merge)
-    }
-
-    /// Returns the source of `directory`, if that is a branch or in one. Of a branch that is stored as
-    /// copies, only the whole destination has one.
-    pub async fn find_branch_source(&self, directory: &str) -> Result<Option<BranchSource>> {
-        let directory = normalize_prefix(directory)?;
-        let contains =
-            |branch: &Branch| fold_path(&directory).starts_with(&fold_path(&branch.destination));
-        let Some(branch) = self.list_branches(&directory).await?.into_iter().find(contains) else {
-            return Ok(copy::read_first_change(self, &directory).await?.flatten());
-        };
-        Ok(Some(BranchSource {
-            directory: [&branch.source, strip_segments(&directory, &branch.destination)].concat(),
-            revision: Revision::Number(branch.source_number),
-        }))
     }
 }

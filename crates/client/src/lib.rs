@@ -34,7 +34,9 @@ mod upload;
 mod window;
 
 pub use activity::{Activity, set_activity_observer};
-pub use branch::{BranchOptions, BranchReport, BranchSource, normalize_prefix, strip_directory};
+pub use branch::{
+    BranchOptions, BranchPoint, BranchReport, MergeGraph, normalize_prefix, strip_directory,
+};
 pub use catalog::{Changes, ListOptions, Listing, VersionReference, ignore_error};
 pub use changes::{ChangeDetails, IncompleteTree};
 pub use client::{Client, create_idempotency_key};

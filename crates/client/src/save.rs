@@ -88,7 +88,7 @@ pub struct CommitOptions {
     pub releases: HashMap<String, LockRequestId>,
     /// The saving workspace. With it, the user's locks in other workspaces refuse the save too.
     pub workspace: Option<String>,
-    /// Makes the change complete a merge of branches; see `Client::find_last_merge`.
+    /// Makes the change complete a merge of branches; see `Client::load_merge_graph`.
     pub merge: Option<api::MergeRequest>,
     /// Stores a shelf, which each version names in `shelf`, instead of publishing a change.
     pub is_shelf: bool,

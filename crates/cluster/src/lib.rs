@@ -42,7 +42,7 @@ pub use content::{
 };
 pub use deltastore_model::api::MembershipChange;
 pub use deltastore_store::LockQuery;
-pub use depot_log::{CreatedBranch, PreparedBranch};
+pub use depot_log::{AncestryEdge, CreatedBranch, PreparedBranch};
 pub use disks::{ContentDirectory, is_disk_label};
 pub use node::{Node, NodeOptions};
 pub use purge::PurgeTarget;

@@ -133,4 +133,6 @@ pub struct BranchMerge {
     pub source: SourceTree,
     /// Without a trailing `/`. The source may be in another depot.
     pub destination: FilePath,
+    /// The tree of `destination` whose merges decided the base of this one.
+    pub destination_number: Option<ChangeNumber>,
 }

@@ -63,7 +63,11 @@ fn fields_of_catalog_format_3_have_fixed_ids() {
         source_file_id: Some(FileId([3; 16])),
         ..create_entry("game/A")
     };
-    let merge = Box::new(BranchMerge { source: source.clone(), destination: parse("game/next") });
+    let merge = Box::new(BranchMerge {
+        source: source.clone(),
+        destination: parse("game/next"),
+        destination_number: Some(5),
+    });
     let shelved = Entry {
         path: FilePath::create_shelf_path("ann", IdempotencyKey([4; 12]), 0),
         shelf_target: Some(ShelfTarget { path: parse("game/A"), parents: Vec::new() }.into()),
@@ -86,7 +90,7 @@ fn fields_of_catalog_format_3_have_fixed_ids() {
     );
     let expected = [
         "e4fd41674acaf46350537cf12dfeca42",
-        "fcff11430c89cb4fcba9e7b898952144",
+        "65a67cb545b9279c8ddc6197e191d761",
         "3cb12853746287d0c36f1df5e1cb2630",
         "c3a83cd1b9a607184f5e3beb41018cda",
         "64c865699b94c0048ce04ce3b428fa60",

@@ -274,10 +274,10 @@ fn list_history_routes() -> Vec<Route> {
             .with_headers(&["Idempotency-Key"])
             .with_request(describe_json::<CreateBranchRequest>())
             .with_created::<CreatedBranchReply>(),
-        route!(GET "/v1/merge", Read, merges::find_last_merge)
-            .with_summary("Find the newest tree of one directory that was merged into another")
-            .with_query::<MergeQuery>()
-            .with_reply(describe_json::<MergeReply>()),
+        route!(GET "/v1/ancestry", Read, merges::list_ancestry)
+            .with_summary("List the branches and merges from which a directory's tree descends")
+            .with_query::<AncestryQuery>()
+            .with_reply(describe_json::<AncestryReply>()),
         route!(GET "/v1/tags", Read, tags::list_tags)
             .with_summary("List the tags whose prefix is at least partly readable")
             .with_query::<PageQuery>()

@@ -53,7 +53,7 @@ use closed_times::ClosedTimeFile;
 pub use depot_log::AppliedEntry;
 pub use listing::{ContentReference, FeedOffset, ListQuery};
 pub use locks::{LockCheck, LockQuery};
-pub use merges::{MergeQuery, NumberedMerge};
+pub use merges::{MERGE_PAGE_COUNT, MergeQuery, NumberedMerge};
 pub use numbering_order::{Dependency, NumberingPlan, NumberingQuery};
 use pending_releases::ReleaseIndex;
 pub use preparation::PreparedChange;

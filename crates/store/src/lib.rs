@@ -18,8 +18,8 @@ pub use catalog::trees::*;
 pub use catalog::{
     Applied, AppliedEntry, BranchPlan, BranchPosition, BranchRefusal, Catalog, CatalogOptions,
     ChangeKey, ContentReference, Dependency, FeedOffset, ListQuery, LockCheck, LockQuery,
-    LogPosition, MergeQuery, NumberedMerge, NumberingPlan, NumberingQuery, PreparedChange, Summary,
-    TreeDigests,
+    LogPosition, MERGE_PAGE_COUNT, MergeQuery, NumberedMerge, NumberingPlan, NumberingQuery,
+    PreparedChange, Summary, TreeDigests,
 };
 pub use content::{
     Announcement, CheckedBase, Confirmation, ContentInfo, ContentInput, ContentOptions,

@@ -1,6 +1,7 @@
 //! One function for each command. Each observes the three states, asks the planner, and gives the
 //! plan to the executor.
 
+pub(crate) mod branch_merge;
 pub(crate) mod diff;
 pub(crate) mod edit;
 pub(crate) mod executor;
@@ -22,6 +23,8 @@ pub(crate) mod tag;
 pub(crate) mod transfer;
 mod unshelve;
 
+pub use self::branch_merge::merge_branch;
+pub use self::branch_merge::pending::{abort_merge, resolve_merged_files};
 pub use self::diff::{UnsavedDifference, list_unsaved_differences};
 pub use self::edit::{close_paths, has_lockable_files, mark_files, open_paths};
 pub use self::held_locks::settle_locks;

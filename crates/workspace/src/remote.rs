@@ -2,6 +2,7 @@
 
 pub(crate) mod client;
 pub(crate) mod depot;
+pub(crate) mod file_roots;
 pub(crate) mod history;
 pub(crate) mod locks;
 mod lost_contents;
@@ -17,9 +18,10 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
-    BaseTrial, ChangeDetails, ChangeSelector, CommitOptions, DepotPosition, DepotState, Download,
-    FileDifference, FinishDownload, IncompleteTree, ListedFile, Listing, LocalBase, Lock, Result,
-    SaveRequest, SavedVersion, Tag, Tree, TreeSelector, Version, VersionReference,
+    BaseTrial, BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery,
+    CommitOptions, DepotPosition, DepotState, Download, FileDifference, FinishDownload,
+    IncompleteTree, ListedFile, Listing, LocalBase, Lock, MergeGraph, Result, SaveRequest,
+    SavedVersion, Tag, Tree, TreeSelector, Version, VersionReference,
 };
 use deltastore_model::api::{
     AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
@@ -89,6 +91,16 @@ pub trait Cluster {
         prefix: &str,
     ) -> Result<Vec<ListedFile>>;
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag>;
+
+    async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph>;
+    async fn find_changes(&self, query: ChangesQuery) -> Result<Vec<ChangeDocument>>;
+    async fn compare_directories(
+        &self,
+        from: &Tree,
+        to: &Tree,
+        compares_ids: bool,
+    ) -> Result<Vec<FileDifference<Version>>>;
+    async fn get_tree_files(&self, tree: &Tree, paths: &[FilePath]) -> Result<Vec<ListedFile>>;
 
     async fn is_partially_restored(&self) -> Result<bool>;
     async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool>;

@@ -1,6 +1,7 @@
 //! What workspace commands report. Paths are relative to the workspace root.
 
 mod files;
+mod merges;
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 pub use self::files::FileChanges;
+pub use self::merges::{MergeConflict, MergeConflictKind, MergeReport, MergeSummary};
 use crate::plan::sync::ConflictPolicy;
 use crate::state::file::Head;
 use crate::state::pins::Pin;
@@ -284,6 +286,9 @@ pub struct StatusReport {
     pub failures: Vec<Failure>,
     /// The message of a save whose outcome is unknown.
     pub pending_save: Option<String>,
+    /// The unsaved merge of another branch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub merge: Option<MergeSummary>,
     /// The files that this workspace has locked.
     pub locked: Vec<String>,
     pub locks: LockNotices,
@@ -304,6 +309,9 @@ pub struct SaveReport {
     pub changes: Vec<ChangeId>,
     /// The number of the last of `changes`, if the site had it when the save ended.
     pub change_number: Option<u64>,
+    /// The branch whose merge that change records.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub merged_branch: Option<String>,
     /// The name of the shelf that `shelve` has stored in place of a change.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub shelf: Option<String>,

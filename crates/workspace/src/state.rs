@@ -9,6 +9,7 @@ mod migration;
 pub(crate) mod numbering;
 pub(crate) mod operations;
 pub(crate) mod pending;
+pub(crate) mod pending_merge;
 pub(crate) mod pins;
 pub(crate) mod records;
 pub(crate) mod replacements;

@@ -146,10 +146,7 @@ def list_read_cases(root: str, denied: str, secret: Json, public: Json, state: J
         "list_shelves": [filtered(get("shelves")), filtered(get("shelves", prefix=denied))],
         "get_shelf": [filtered(get("shelves", state["shelf"]))],
         "list_branches": cover_prefixes("branches"),
-        "find_last_merge": [
-            get("merge", source=root, destination="other"),
-            get("merge", source="other", destination=root),
-        ],
+        "list_ancestry": [get("ancestry", directory=root, number=number)],
         "list_policies": [filtered(get("policies", prefix=root))],
         "check_access": [get(f"access/check?user=ann&{urlencode({'path': path})}")],
         "get_identity": [filtered(get("whoami"))],

@@ -12,23 +12,27 @@ async def save_merge(client: Client, path: str, **merge: Any) -> Reply:
     return await send_json(client, "POST", "/v1/changes", entries=entries, merge=merge)
 
 
-async def find_merge(client: Client, query: str) -> Any:
-    return (await client.send_request("GET", f"/v1/merge?{query}")).get_json()["merge"]
+async def list_edges(client: Client, number: int) -> list[tuple[str, int, int]]:
+    reply = await client.send_request("GET", f"/v1/ancestry?directory=Release/1&number={number}")
+    return sorted((e["source"], e["source_number"], e["number"]) for e in reply.get_json()["edges"])
 
 
-async def test_the_merge_of_the_newest_source_is_the_base_at_every_site() -> None:
+async def test_every_site_lists_the_merges_and_branches_behind_a_tree() -> None:
     async with open_dev() as cluster:
         admin, other = (site[0].client for site in cluster.sites)
-        for name in "abc":
-            await admin.save_file(f"game/main/{name}", b"1")
-        query = "source=game/Main/&destination=release/1"
-        assert await find_merge(other, query) is None
-        # The last of these was prepared before the second.
-        for number in (1, 3, 2):
+        await admin.save_file("game/base/a", b"1")
+        branch = {"source": "game/base", "destination": "game/main"}
+        (await send_json(admin, "POST", "/v1/branches", **branch)).get_json(201)
+        await admin.save_file("game/main/b", b"1")
+        for number in (3, 2):
             (await save_merge(admin, f"release/1/{number}", number=number)).get_json(201)
-        assert await find_merge(other, query) == {"number": 2, "source_number": 3}
-        assert await find_merge(other, f"{query}&number=1") == {"number": 1, "source_number": 1}
-        assert await find_merge(other, "source=game&destination=release/1") is None
+        expected = [("game/base/", 1, 2), ("game/main/", 2, 2), ("game/main/", 3, 1)]
+        assert await list_edges(other, 2) == expected
+        assert await list_edges(other, 1) == [expected[0], expected[2]]
+        user = await create_user(admin, read=["release/", "game/base/"])
+        edges = await list_edges(user, 2)
+        assert [edge[1:] for edge in edges] == [edge[1:] for edge in expected]
+        assert [edge[0][:7] for edge in edges] == ["game/ba", "hidden-", "hidden-"]
 
 
 async def test_an_invalid_merge_stores_nothing() -> None:

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use clap::Args;
 use deltastore_client::{
-    ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client, Error,
+    BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client, Error,
+    normalize_prefix,
 };
 use deltastore_model::ErrorCode;
 use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, TreeVersion};
@@ -27,6 +28,9 @@ pub struct ChangesArguments {
     /// List only the changes after this number or change id
     #[arg(long, value_name = "N")]
     after: Option<ChangeSelector>,
+    /// List only the changes that this other branch has not merged
+    #[arg(long, value_name = "PREFIX", conflicts_with = "follow")]
+    unmerged_into: Option<String>,
     /// Print new changes as they arrive, oldest first, one on each line, without the incomplete ones
     #[arg(long, conflicts_with = "until")]
     follow: bool,
@@ -169,8 +173,26 @@ async fn follow_changes(
     }
 }
 
+/// Selects the changes of the first of `prefixes` that the second has not merged.
+async fn select_unmerged(client: &Client, prefixes: [&str; 2]) -> anyhow::Result<ChangesQuery> {
+    let find_point = async |prefix: &str| {
+        let directory = normalize_prefix(prefix)?;
+        check_path(client, &directory).await?;
+        let number = client.get_current_position(&directory).await?.number;
+        anyhow::Ok(BranchPoint { directory, number })
+    };
+    let points: [_; 2] = tokio::try_join!(find_point(prefixes[0]), find_point(prefixes[1]))?.into();
+    let graph = client.load_merge_graph(&points).await?;
+    anyhow::ensure!(
+        !graph.find_bases(&points[..1], &points[1..]).is_empty(),
+        "prefixes={prefixes:?} have no common ancestor, or the token may not read both whole"
+    );
+    Ok(graph.select_unmerged(&points[0], &points[1]))
+}
+
 pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Result<()> {
-    let ChangesArguments { prefix, after, follow, author, since, until, limit } = arguments;
+    let ChangesArguments { prefix, after, unmerged_into, follow, author, since, until, limit } =
+        arguments;
     let (client, limit) = (context.create_client()?, limit.map(usize::from));
     let is_named = prefix.is_some();
     // Without a start, waiting for the first reply would skip the changes until then.
@@ -206,6 +228,10 @@ pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Re
         }
         if is_named {
             check_path(&client, &query.prefix).await?;
+        }
+        if let Some(destination) = unmerged_into {
+            let unmerged = select_unmerged(&client, [&query.prefix, &destination]).await?;
+            (query.after, query.before) = (query.after.max(unmerged.after), unmerged.before);
         }
         print_pages(context, &client, query).await
     })

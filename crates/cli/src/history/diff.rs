@@ -139,7 +139,7 @@ async fn compare_directories(
         anyhow::Ok(client.open_tree(&prefix, &selector).await?)
     };
     let (from, to) = tokio::try_join!(open_tree(0), open_tree(1))?;
-    Ok(client.compare_directories(&from, &to).await?)
+    Ok(client.compare_directories(&from, &to, false).await?)
 }
 
 fn get_tag_name(text: &str) -> &str {

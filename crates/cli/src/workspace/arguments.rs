@@ -116,7 +116,7 @@ pub enum InnerCommand {
     Resolve {
         /// A file or a directory
         path: PathBuf,
-        /// Use the content of this head instead of the working file
+        /// Use the content of this head instead of the working file; after `merge`, `ours` or `theirs`
         #[arg(long, value_name = "ID", value_parser = NonEmptyStringValueParser::new())]
         take: Option<String>,
         #[arg(short, long, default_value = "Merge heads")]

@@ -13,7 +13,7 @@ use crate::exit_status::ExitStatus;
 use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, format_count, print_warning, write_line};
 
 /// The files that `save` and `sync` list as text. `--json` lists all.
-const LISTED_FILE_COUNT_MAX: usize = 50;
+pub const LISTED_FILE_COUNT_MAX: usize = 50;
 
 /// Returns `path` as one argument of a shell command.
 fn quote_path(path: &str) -> String {
@@ -277,6 +277,7 @@ _ if file.is_pinned => "The file is pinned. Add `--on-conflict newest` to write 
                     &format!("The outcome of the save {message:?} is unknown; run it again."),
                 );
             }
+            report.merge.iter().for_each(|merge| self.write_merge(text, merge));
             if text.is_empty() && report.failures.is_empty() {
                 write_line(text, "No unsaved changes.");
             }
@@ -331,6 +332,9 @@ format!("Saved {files} as change {change:.SHORT_ID_DIGITS$}{}.", number.unwrap_o
                 ),
             };
             write_line(text, &summary);
+            if let Some(source) = &report.merged_branch {
+                write_line(text, &format!("It records the merge of {source}."));
+            }
             write_number(text, report.number);
             let explanation = "Its parent is the version that it seems to be an edit of.";
             self.write_paths(text, "stale", &report.stale, explanation);

@@ -378,7 +378,7 @@ async fn difference_of_related_branches_equals_that_of_their_whole_trees() {
         }
         for (from, to) in trees.iter().flat_map(|from| trees.iter().map(move |to| (from, to))) {
             let list_ids = async |from: &Tree| {
-                let files = client.compare_directories(from, to).await.unwrap().into_iter();
+                let files = client.compare_directories(from, to, false).await.unwrap().into_iter();
                 let get_live_ids = |heads: Vec<Version>| {
                     Vec::from_iter(heads.iter().filter(|head| !head.deleted).map(|head| head.id))
                 };

@@ -1,6 +1,7 @@
 //! `branch create`, `cherry-pick` and `undo`.
 
 mod inherited;
+mod merges;
 mod reused_paths;
 
 use std::sync::atomic::{AtomicUsize, Ordering};

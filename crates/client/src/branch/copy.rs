@@ -37,12 +37,14 @@ fn parse_origin(text: Option<&String>) -> Option<(String, Revision)> {
     serde_json::from_str(text?).ok()
 }
 
-/// Returns `None` if `destination` has no change, and else its source if that change began a branch there.
+/// Returns the number of the first change of `destination` up to `last_number`, and the source if that
+/// change began a branch there.
 pub(super) async fn read_first_change(
     client: &Client,
     destination: &str,
-) -> Result<Option<Option<BranchSource>>> {
-    let before = Some(client.get_current_position(destination).await?.number + 1);
+    last_number: u64,
+) -> Result<Option<(u64, Option<BranchSource>)>> {
+    let before = Some(last_number + 1);
     let (prefix, limit) = (destination.into(), Some(1));
     let query = ChangesQuery { prefix, before, oldest_first: true, limit, ..Default::default() };
     let Some(first) = client.find_changes(query).await?.pop() else { return Ok(None) };
@@ -55,7 +57,10 @@ pub(super) async fn read_first_change(
         let last_line = first.message.lines().next_back().unwrap_or_default();
         fold_path(last_line) == fold_path(&format_message(source, destination, revision))
     });
-    Ok(Some(origin.map(|(directory, revision)| BranchSource { directory, revision })))
+    Ok(Some((
+        first.number,
+        origin.map(|(directory, revision)| BranchSource { directory, revision }),
+    )))
 }
 
 pub(super) struct CopiedBranch<'a> {
@@ -115,9 +120,10 @@ impl CopiedBranch<'_> {
 
     /// Returns the revision that the destination's first change recorded, if it has a change.
     pub async fn find_origin(&self) -> Result<Option<Revision>> {
-        match read_first_change(self.client, &self.destination).await? {
+        let number = self.client.get_current_position(&self.destination).await?.number;
+        match read_first_change(self.client, &self.destination, number).await? {
             None => Ok(None),
-            Some(Some(origin)) if origin.directory == self.source => Ok(Some(origin.revision)),
+            Some((_, Some(origin))) if origin.directory == self.source => Ok(Some(origin.revision)),
             Some(_) => self.refuse_destination(),
         }
     }

@@ -26,10 +26,19 @@ fn join_sides(from: ListedFile, to: ListedFile) -> FileDifference<Version> {
 }
 
 /// Returns what a working copy of the directory `prefix` gets from `file`; nothing if it is deleted.
-fn list_values<'a>(file: &'a ListedFile, prefix: &str) -> Vec<Option<impl Ord + use<'a>>> {
+fn list_values<'a>(
+    file: &'a ListedFile,
+    prefix: &str,
+    has_ids: bool,
+) -> Vec<Option<impl Ord + use<'a>>> {
     let describe = |head: &'a Version| {
         let mode = FileMode::from_attributes(&head.attributes) as u8;
-        Some((head.hash?, mode, strip_directory(&head.path, prefix)))
+        Some((
+            head.hash?,
+            mode,
+            strip_directory(&head.path, prefix),
+            has_ids.then_some(head.file_id),
+        ))
     };
     let values = file.heads.iter().filter(|_| has_content(file)).map(describe);
     BTreeSet::from_iter(values).into_iter().collect()
@@ -38,8 +47,10 @@ fn list_values<'a>(file: &'a ListedFile, prefix: &str) -> Vec<Option<impl Ord + 
 fn compare_values(
     trees: [&Tree; 2],
     [from, to]: [ListedFile; 2],
+    has_ids: bool,
 ) -> Option<FileDifference<Version>> {
-    let differs = list_values(&from, &trees[0].prefix) != list_values(&to, &trees[1].prefix);
+    let differs = list_values(&from, &trees[0].prefix, has_ids)
+        != list_values(&to, &trees[1].prefix, has_ids);
     differs.then(|| join_sides(from, to))
 }
 
@@ -187,11 +198,13 @@ impl Client {
 
     /// Returns the files whose content, mode or spelling differ between the directories of two trees, in
     /// order of their folded relative paths. The cost follows the changes since the directories' common
-    /// source; without one that the token may read wholly, it reads both trees.
+    /// source; without one that the token may read wholly, it reads both trees. With `compares_ids`, files
+    /// also differ by their file ids.
     pub async fn compare_directories(
         &self,
         from: &Tree,
         to: &Tree,
+        compares_ids: bool,
     ) -> Result<Vec<FileDifference<Version>>> {
         let (trees, mut differences) = ([from, to], Vec::new());
         let tests = trees.map(Tree::create_coverage_test);
@@ -211,6 +224,7 @@ impl Client {
                 differences.extend(compare_values(
                     trees,
                     files.map(|file| file.unwrap_or(absent.clone())),
+                    compares_ids,
                 ));
             }
         };

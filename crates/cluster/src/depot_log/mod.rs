@@ -18,6 +18,7 @@ pub use branches::{CreatedBranch, PreparedBranch};
 pub(crate) use commands::{ListUnnumbered, SubmitCommand};
 pub(crate) use lock_confirmation::ConfirmLocks;
 pub(crate) use locks::ListLocks;
+pub use merges::AncestryEdge;
 pub(crate) use merges::ListMerges;
 pub(crate) use numbers::FindNumber;
 pub(crate) use save_check::FindBlockingLocks;

@@ -6,11 +6,11 @@ use deltastore_model::{
     BranchRequest, ChangeNumber, FilePath, Lock, LockOutcome, LockRequest, NumberQuery,
     NumberedBranch, NumberedChange, PathPrefix, Result,
 };
-use deltastore_store::{LockQuery, NumberedMerge};
+use deltastore_store::LockQuery;
 use tokio::time::Instant;
 
 use super::Node;
-use crate::depot_log::{CreatedBranch, PreparedBranch};
+use crate::depot_log::{AncestryEdge, CreatedBranch, PreparedBranch};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 
 /// Each `depot` is folded, as `FilePath::get_depot` returns it.
@@ -90,14 +90,13 @@ impl Node {
         self.depot_log.create_branch(prepared).await
     }
 
-    /// Of the merges from the first of `directories` into the second, up to its depot's `number`, returns
-    /// the one with the highest source number.
-    pub async fn find_last_merge(
+    /// Returns the branches and merges from which the tree of `directory` at `number` descends.
+    pub async fn list_ancestry(
         &self,
-        directories: (&FilePath, &FilePath),
+        directory: FilePath,
         number: ChangeNumber,
-    ) -> Result<Option<NumberedMerge>> {
-        self.depot_log.find_last_merge(directories, number).await
+    ) -> Result<Vec<AncestryEdge>> {
+        self.depot_log.list_ancestry(directory, number).await
     }
 
     /// Returns the branches that this site knows and whose destinations have a path under `prefix`, by

@@ -97,28 +97,41 @@ pub struct MergeRequest {
     /// If present, it must be that of the source's `DepotPosition` at `number`.
     pub digest: Option<String>,
     pub destination: String,
+    /// The tree of `destination` from which the base was chosen. Clients ignore the merge if a later
+    /// merge precedes it and gives it another base.
+    pub destination_number: Option<u64>,
 }
 
-/// The query of `GET /v1/merge`, which needs the right to read all of both directories.
+/// The query of `GET /v1/ancestry`, which needs the right to read all of `directory`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
-pub struct MergeQuery {
-    pub source: String,
-    pub destination: String,
-    /// Selects the destination's tree. By default, it covers every save that this site has acknowledged.
-    pub number: Option<u64>,
+pub struct AncestryQuery {
+    pub directory: String,
+    /// Selects its tree.
+    pub number: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct MergeDocument {
-    /// That of the change which recorded the merge.
+/// From `number` on, the trees of `destination` include that of `source` at `source_number`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct AncestryEdgeDocument {
+    /// It ends with `/`, as `source` does. One that the token may not read whole has an opaque name.
+    pub destination: String,
     pub number: u64,
+    pub source: String,
     pub source_number: u64,
+    /// Whether `source` is an opaque name.
+    pub is_source_hidden: bool,
+    /// Whether this is the creation of a branch, and no merge.
+    pub is_branch: bool,
+    /// Whether the branch or merge is of directories above these.
+    pub is_nested: bool,
+    /// See `MergeRequest`.
+    pub destination_number: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-pub struct MergeReply {
-    /// Of the merges from exactly that source into that destination, the one with the highest
-    /// `source_number`.
-    pub merge: Option<MergeDocument>,
+pub struct AncestryReply {
+    /// The branches and merges into that tree, into their sources, and so on. Branches that are stored
+    /// as copies are left out.
+    pub edges: Vec<AncestryEdgeDocument>,
 }

@@ -1,8 +1,8 @@
 //! Recording and finding merges of branches.
 
-use deltastore_cluster::EntryRequest;
-use deltastore_model::api::{MergeDocument, MergeQuery, MergeReply, MergeRequest};
-use deltastore_model::{BranchMerge, ChangeHeader, NumberQuery, Result, SourceTree};
+use deltastore_cluster::{AncestryEdge, EntryRequest};
+use deltastore_model::api::{AncestryEdgeDocument, AncestryQuery, AncestryReply, MergeRequest};
+use deltastore_model::{BranchMerge, ChangeHeader, FilePath, NumberQuery, Result, SourceTree};
 
 use super::branches::{create_prefix, parse_directory};
 use crate::http::*;
@@ -14,7 +14,7 @@ pub async fn resolve_merge(
     request: &MergeRequest,
     (header, entries): (&ChangeHeader, &[EntryRequest]),
 ) -> Result<BranchMerge> {
-    let MergeRequest { source, destination, number, digest } = request;
+    let MergeRequest { source, destination, number, digest, destination_number } = request;
     let (directory, destination) = (parse_directory(source)?, parse_directory(destination)?);
     let (source_prefix, prefix) = (create_prefix(&directory), create_prefix(&destination));
     call.principal.check_read_all(&source_prefix)?;
@@ -39,21 +39,32 @@ pub async fn resolve_merge(
         ));
     }
     let source = SourceTree { directory, number: *number, digest: change.digest };
-    Ok(BranchMerge { source, destination })
+    Ok(BranchMerge { source, destination, destination_number: *destination_number })
 }
 
-pub async fn find_last_merge(call: &mut Call) -> HandlerResult {
-    let MergeQuery { source, destination, number } = call.parse_query()?;
-    let (source, destination) = (parse_directory(&source)?, parse_directory(&destination)?);
-    call.principal.check_read_all(&create_prefix(&source))?;
-    call.principal.check_read_all(&create_prefix(&destination))?;
-    let node = &call.service.node;
-    let number = match number {
-        Some(number) => number,
-        None => node.number_saved_changes(destination.get_directory_depot()).await?.number,
+/// The edges of hidden directories are listed too, because a merge through one changes the base of the next.
+pub async fn list_ancestry(call: &mut Call) -> HandlerResult {
+    let AncestryQuery { directory, number } = call.parse_query()?;
+    let directory = parse_directory(&directory)?;
+    call.principal.check_read_all(&create_prefix(&directory))?;
+    let edges = call.service.node.list_ancestry(directory, number).await?;
+    let is_hidden = |directory: &FilePath| !call.principal.can_read_all(&create_prefix(directory));
+    let format_directory = |directory: &FilePath| match is_hidden(directory) {
+        true => {
+            let name = [b"directory ", directory.get_folded().as_bytes()].concat();
+            format!("hidden-{:.32}/", call.service.secret.mask_value(&name).to_hex())
+        }
+        false => format!("{directory}/"),
     };
-    let merge = node.find_last_merge((&source, &destination), number).await?;
-    let merge = merge
-        .map(|merge| MergeDocument { number: merge.number, source_number: merge.source_number });
-    reply_json(&MergeReply { merge })
+    let describe_edge = |edge: &AncestryEdge| AncestryEdgeDocument {
+        destination: format_directory(&edge.destination),
+        number: edge.number,
+        source: format_directory(&edge.source.directory),
+        source_number: edge.source.number,
+        is_source_hidden: is_hidden(&edge.source.directory),
+        is_branch: edge.is_branch,
+        is_nested: edge.is_nested,
+        destination_number: edge.destination_number,
+    };
+    reply_json(&AncestryReply { edges: edges.iter().map(describe_edge).collect() })
 }

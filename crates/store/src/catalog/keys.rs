@@ -244,16 +244,7 @@ pub(super) fn create_outcome_key(depot: &str, id: LockRequestId) -> IndexBytes {
     concatenate(&[b"Q", depot.as_bytes(), b"/", &id.0])
 }
 
-pub(super) fn create_merge_prefix(folded_destination: &str, folded_source: &str) -> IndexBytes {
-    concatenate(&[b"m", folded_destination.as_bytes(), &[0], folded_source.as_bytes(), &[0]])
-}
-
-/// -> the `NumberedMerge`. The keys of one `prefix` are in descending order of `source_number`.
-pub(super) fn create_merge_key(
-    prefix: &[u8],
-    source_number: ChangeNumber,
-    number: ChangeNumber,
-) -> IndexBytes {
-    let complement = encode_address(ADDRESS_MAX.saturating_sub(source_number));
-    concatenate(&[prefix, &complement, &encode_address(number)])
+/// -> the `NumberedMerge`.
+pub(super) fn create_merge_key(depot: &str, number: ChangeNumber) -> IndexBytes {
+    concatenate(&[b"m", depot.as_bytes(), &[0], &encode_address(number)])
 }

@@ -78,7 +78,7 @@ fn merges_and_shelves_are_stored_whole() {
     let header = template.change.get_header();
     let [directory, destination] = ["d/main", "d/next"].map(|text| FilePath::parse(text).unwrap());
     let source = SourceTree { directory, number: 1, digest: Default::default() };
-    let merge = BranchMerge { source, destination };
+    let merge = BranchMerge { source, destination, destination_number: Some(1) };
     let shelved = Entry {
         path: FilePath::create_shelf_path("ann", header.idempotency_key, 0),
         origin: Some(Origin::Edit),

@@ -111,6 +111,7 @@ fn commit_intentions(workspace: &mut Workspace, plan: &mut Plan) -> Result<()> {
         update.put_setting(setting::HAS_MERGED, &true);
     }
     if !plan.writes.is_empty() {
+        workspace.state.record_merge_reversals(&mut update, &plan.writes)?;
         retain_ignore_files(workspace, &mut update, plan)?;
         let writes = plan.writes.iter().map(|w| (w.key.clone(), w.target.clone(), w.value));
         let renames = plan.list_renames().filter_map(|(old, new)| {

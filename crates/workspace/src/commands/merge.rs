@@ -4,8 +4,9 @@
 
 use std::collections::BTreeSet;
 
-use deltastore_client::Result;
-use deltastore_model::fold_path;
+use bytes::Bytes;
+use deltastore_client::{Result, ignore_error};
+use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::execute_edit;
 use crate::commands::observe::{observe_files, observe_keys};
@@ -52,18 +53,27 @@ fn observe_neighbors(workspace: &Workspace, files: &[FileSides]) -> Result<Vec<W
     Ok(neighbors)
 }
 
+/// Returns the content of `file`, or `None` if it is not text or is purged.
+pub async fn read_saved_text(depot: &Depot<'_>, file: &SavedFile) -> Result<Option<Bytes>> {
+    if let Some(text) = &file.text {
+        return Ok(Some(Bytes::copy_from_slice(text)));
+    }
+    let text = depot.read_text(&file.source.to_reference()).await;
+    ignore_error(text, ErrorCode::Purged).map(Option::flatten)
+}
+
 /// Applies the edit from `base` to `theirs` to the version `ours`. Returns `None` unless all are text.
 pub async fn merge_versions(
     depot: &Depot<'_>,
     file: &FileSides,
     ours: &Source,
 ) -> Result<Option<MergedText>> {
-    let read_text = async |source: &Source| depot.read_text(&source.to_reference()).await;
     let (Some(base), Some(theirs)) = (&file.base, &file.theirs) else { return Ok(None) };
-    let Some(base) = read_text(&base.source).await? else { return Ok(None) };
-    let (ours, saved) = futures::try_join!(read_text(ours), read_text(&theirs.source))?;
-    let theirs = theirs.text.as_deref().or(saved.as_deref());
-    Ok(ours.zip(theirs).map(|(ours, theirs)| merge_texts(&base, &ours, theirs)))
+    let Some(base) = read_saved_text(depot, base).await? else { return Ok(None) };
+    let ours = ours.to_reference();
+    let (ours, theirs) =
+        futures::try_join!(depot.read_text(&ours), read_saved_text(depot, theirs))?;
+    Ok(ours.zip(theirs).map(|(ours, theirs)| merge_texts(&base, &ours, &theirs)))
 }
 
 /// Merges `files`, and returns what that would do. It changes nothing.
@@ -101,6 +111,27 @@ pub async fn execute_merge(
     Ok(report)
 }
 
+/// Refuses a file that is unsaved, open, pinned or not included.
+pub fn check_affected_files(constraints: &Constraints, files: &[WorkingFile]) -> Result<()> {
+    for working @ WorkingFile { key, file, .. } in files {
+        check_included(&constraints.included, key, &file.path)?;
+        check_unpinned(&constraints.prefix, &constraints.pins, [key.as_str()].into_iter())?;
+        if working.get_value() != file.get_base_value()
+            || (file.is_open && !constraints.locks.holds_exclusive(key))
+        {
+            return Err(working.create_unsaved_error());
+        }
+    }
+    Ok(())
+}
+
+/// Refuses to replace a working file that may be the last copy of its content.
+pub async fn check_replaced_files(depot: &Depot<'_>, plan: &Plan) -> Result<()> {
+    let replaced = plan.writes.iter().filter(|write| write.local.is_some());
+    map_concurrently(replaced, async |write| depot.check_content(&write.file).await).await?;
+    Ok(())
+}
+
 /// Applies the changes from `base` to `theirs` of `files` to the working tree. It refuses to change a file
 /// that is unsaved, open, pinned or not included.
 pub async fn merge_into_workspace(
@@ -110,22 +141,13 @@ pub async fn merge_into_workspace(
     files: Vec<FileSides>,
     options: MergeOptions,
 ) -> Result<MergeOutcome> {
-    let MergePlan { plan, added_paths, unmergeable, affected } =
+    let MergePlan { plan, added_paths, unmergeable, affected, .. } =
         plan_merge(workspace, depot, constraints, files, options).await?;
-    for working @ WorkingFile { key, file, .. } in &affected {
-        check_included(&constraints.included, key, &file.path)?;
-        check_unpinned(&constraints.prefix, &constraints.pins, [key.as_str()].into_iter())?;
-        if working.get_value() != file.get_base_value()
-            || (file.is_open && !constraints.locks.holds_exclusive(key))
-        {
-            return Err(working.create_unsaved_error());
-        }
-    }
+    check_affected_files(constraints, &affected)?;
     if !unmergeable.is_empty() {
         return Ok(MergeOutcome { unmergeable, ..MergeOutcome::default() });
     }
-    let replaced = plan.writes.iter().filter(|write| write.local.is_some());
-    map_concurrently(replaced, async |write| depot.check_content(&write.file).await).await?;
+    check_replaced_files(depot, &plan).await?;
     let has_conflicts =
         |write: &&Write| matches!(&write.source, WriteSource::Text(text) if text.has_conflicts);
     let conflicts =

@@ -22,6 +22,7 @@ use deltastore_client::{Error, Lock, Result, describe_causes};
 use deltastore_model::{ErrorCode, fold_path};
 use futures::future::{Either, select};
 
+use crate::commands::branch_merge::pending::{check_pending_merge, create_placeholder};
 use crate::commands::edit::set_marks;
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::executor::permissions::update_permissions;
@@ -490,11 +491,14 @@ async fn save_unsaved(
         check_completion(depot, id, !unsaved.is_empty()).await?;
     }
     let heads = link_unsaved_files(workspace, depot, &mut unsaved, options, report).await?;
+    let merge = check_pending_merge(workspace, depot, selection, &unsaved, report).await?;
     if report.is_refused() {
         return Ok(());
     }
     let colliding_keys = predict_collisions(&workspace.state, &unsaved, heads)?;
-    let changes = plan_changes(&workspace.prefix, unsaved)?;
+    let mut changes = plan_changes(&workspace.prefix, unsaved)?;
+    changes
+        .extend(merge.as_ref().filter(|_| changes.is_empty()).map(|m| vec![create_placeholder(m)]));
     if let Some(user) = user.filter(|_| changes.len() > 1 && !options.is_forced) {
         check_unlocked(
             workspace,
@@ -522,6 +526,7 @@ async fn save_unsaved(
             };
             let save = PendingSave {
                 mark,
+                merge: merge.clone().filter(|_| index + 1 == change_count),
                 ..PendingSave::new(&options.message, options.keeps_open, entries)
             };
             submit_change(workspace, depot, save, options.is_forced, report).await

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
 
+use crate::commands::branch_merge::pending::describe_pending_merge;
 use crate::commands::held_locks::{partition_locks, recover_locks, settle_locks};
 use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{expand_selection, find_unmatched_paths, refresh_file};
@@ -101,6 +102,7 @@ pub fn collect_status(workspace: &mut Workspace, selection: &Selection) -> Resul
         }
     }
     workspace.state.commit_deferred(update)?;
+    report.merge = describe_pending_merge(workspace)?;
     describe_last_sync(&workspace.state, &mut report)?;
     report_renames(&workspace.state, selection, &mut report.conflicts)?;
     Ok(report)

@@ -1,6 +1,7 @@
 //! From a merge of trees to a `Plan`, for the commands that bring saved changes into the working files
 //! as unsaved work. Only the files that differ between `base` and `theirs` are loaded.
 
+mod conflicts;
 pub(crate) mod sides;
 #[cfg(test)]
 mod tests;
@@ -22,6 +23,7 @@ use crate::plan::tree::{Tree, TreeEntry, TreePath};
 use crate::plan::{Plan, WorkingFile};
 use crate::prefix::Prefix;
 use crate::state::file::{FileMode, FileValue, Source};
+use crate::state::pending_merge::OpenConflict;
 
 /// What to do with a file that both sides changed and that does not merge.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -29,6 +31,9 @@ pub enum PickPolicy {
     /// Writes conflict markers into text. For any other file, applies nothing of the change.
     #[default]
     Report,
+    /// Writes conflict markers into text, and leaves any other working file as it is. Both become
+    /// `MergePlan::conflicts`.
+    Defer,
     /// Leaves the working file as it is.
     Keep,
     /// Replaces the working file with the change's version.
@@ -57,6 +62,8 @@ pub struct MergePlan {
     pub unmergeable: Vec<String>,
     /// The working files that `plan` changes, and those with a conflict other than one of text.
     pub affected: Vec<WorkingFile>,
+    /// What `PickPolicy::Defer` leaves open.
+    pub conflicts: Vec<OpenConflict>,
 }
 
 /// A merge whose `ours` is the working tree.
@@ -168,8 +175,8 @@ impl WorkingMerge {
             }
             Some(MergedFile::DeletionConflict { .. }) => choose_side(),
             Some(MergedFile::Present { path, content, mode }) => {
-                let text = (self.texts.get(&index))
-                    .filter(|text| !text.has_conflicts || options.policy == PickPolicy::Report);
+                let has_markers = matches!(options.policy, PickPolicy::Report | PickPolicy::Defer);
+                let text = self.texts.get(&index).filter(|text| !text.has_conflicts || has_markers);
                 let value = match (content.get_resolved(), text, mode.get_resolved()) {
                     (Some(&content), _, Some(&mode)) => Some(FileValue { content, mode }),
                     (None, Some(text), Some(&mode)) => {
@@ -236,9 +243,17 @@ impl WorkingMerge {
         let decisions = (0..self.files.len()).map(|index| self.decide_file(index));
         let (mut results, conflicts): (Vec<_>, Vec<_>) = decisions.unzip();
         let mut conflicting = BTreeSet::from_iter((0..results.len()).filter(|&i| conflicts[i]));
+        let decided = (self.options.policy == PickPolicy::Defer).then(|| results.clone());
         conflicting.extend(self.separate_paths(&mut results));
 
         let mut merge_plan = MergePlan::default();
+        for (index, decided) in decided.iter().flatten().enumerate() {
+            let (result, is_blocked) = (results[index].as_ref(), *decided != results[index]);
+            let kind = self.classify_conflict(index, conflicts[index], is_blocked);
+            merge_plan
+                .conflicts
+                .extend(kind.map(|kind| self.describe_conflict(index, kind, result)));
+        }
         for (index, (file, result)) in self.files.iter().zip(&results).enumerate() {
             let stays = file.stays_at(result.as_ref());
             let keeps_value = result.as_ref().map(|entry| entry.value) == file.get_our_value();

@@ -1,5 +1,7 @@
 //! Merging text line by line.
 
+use std::collections::HashSet;
+
 use crate::state::file::FileMode;
 
 const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
@@ -20,6 +22,12 @@ pub fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 pub fn has_conflict_markers(bytes: &[u8]) -> bool {
     split_lines(bytes).any(|line| [FIRST_MARKER, LAST_MARKER].contains(&line.trim_ascii_end()))
+}
+
+/// Returns whether at least half of the distinct lines of the shorter text are in the other.
+pub fn are_similar_texts(left: &[u8], right: &[u8]) -> bool {
+    let [left, right] = [left, right].map(|text| HashSet::<_>::from_iter(split_lines(text)));
+    2 * left.intersection(&right).count() >= left.len().min(right.len())
 }
 
 /// Applies the edit from `base` to `theirs` to `ours`. Markers get the line ending of `ours`.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use deltastore_model::{FileId, fold_path};
+use serde::{Deserialize, Serialize};
 
 use crate::paths::{list_directories, split_path};
 use crate::state::file::FileValue;
@@ -17,7 +18,7 @@ pub struct TreeEntry {
 }
 
 /// A folded relative path. Two paths with one key cannot coexist on every file system.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PathKey(String);
 
 impl PathKey {
@@ -36,7 +37,7 @@ impl PathKey {
 }
 
 /// A `/`-separated relative path, as a version or the disk spells it.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TreePath {
     spelling: String,
     key: PathKey,

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
-    BaseTrial, ChangeDetails, ChangeSelector, Client, CommitOptions, DeltaCache, DepotPosition,
-    DepotState, Download, Error, FileDifference, FinishDownload, IncompleteTree, ListOptions,
-    ListedFile, Listing, LocalBase, Lock, Method, Progress, Result, Revision, SaveRequest,
-    SaveSource, SavedVersion, Tag, Tree, TreeSelector, Version, VersionReference,
+    BaseTrial, BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client,
+    CommitOptions, DeltaCache, DepotPosition, DepotState, Download, Error, FileDifference,
+    FinishDownload, IncompleteTree, ListOptions, ListedFile, Listing, LocalBase, Lock, MergeGraph,
+    Method, Progress, Result, Revision, SaveRequest, SaveSource, SavedVersion, Tag, Tree,
+    TreeSelector, Version, VersionReference,
 };
 use deltastore_delta::FileSource;
 use deltastore_model::api::{
@@ -168,6 +169,27 @@ impl Cluster for Connection<'_> {
 
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {
         self.client.get_tag_under(name, prefix).await
+    }
+
+    async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph> {
+        self.client.load_merge_graph(points).await
+    }
+
+    async fn find_changes(&self, query: ChangesQuery) -> Result<Vec<ChangeDocument>> {
+        self.client.find_changes(query).await
+    }
+
+    async fn compare_directories(
+        &self,
+        from: &Tree,
+        to: &Tree,
+        compares_ids: bool,
+    ) -> Result<Vec<FileDifference<Version>>> {
+        self.client.compare_directories(from, to, compares_ids).await
+    }
+
+    async fn get_tree_files(&self, tree: &Tree, paths: &[FilePath]) -> Result<Vec<ListedFile>> {
+        self.client.get_tree_files(tree, paths).await
     }
 
     async fn is_partially_restored(&self) -> Result<bool> {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{SaveEntry, SaveRequest, Version, VersionReference};
+use deltastore_model::api::MergeRequest;
 use deltastore_model::limits::PARENT_COUNT_MAX;
 use deltastore_model::{ChangeId, LockRequestId, OperationMark, Origin, VersionId};
 use serde::{Deserialize, Serialize};
@@ -77,7 +78,7 @@ pub struct PendingTransfer {
 }
 
 /// One version to create.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PendingEntry {
     pub path: String,
     /// Those beyond `PARENT_COUNT_MAX` are merged by further versions.
@@ -108,6 +109,7 @@ pub struct PendingSave {
     pub grants: Option<BTreeMap<String, LockRequestId>>,
     pub predecessors: Vec<ChangeId>,
     pub mark: Option<OperationMark>,
+    pub merge: Option<MergeRequest>,
 }
 
 impl PendingSave {

@@ -17,6 +17,7 @@ use crate::state::pending::{
     ConcurrentDeletions, PendingChecks, PendingLock, PendingSave, PendingTransfer, PendingWrites,
     RetainedFile,
 };
+use crate::state::pending_merge::PendingMerge;
 use crate::state::pins::{Pin, Pins};
 use crate::state::sentinels::Sentinel;
 use crate::state::{State, Update};
@@ -88,6 +89,7 @@ pub const CONCURRENT_DELETIONS: Setting<BTreeMap<String, ConcurrentDeletions>> =
 pub const UNFINISHED_SAVES: Setting<Vec<(String, Selection)>> = Setting::new("\0unfinished_saves");
 pub const PENDING_CHECKS: Setting<PendingChecks> = Setting::new("\0pending_checks");
 pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
+pub const PENDING_MERGE: Setting<PendingMerge> = Setting::new("\0pending_merge");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
 pub const PENDING_TRANSFER: Setting<PendingTransfer> = Setting::new("\0pending_transfer");
 pub const PENDING_WRITES: Setting<PendingWrites> = Setting::new("\0pending_writes");

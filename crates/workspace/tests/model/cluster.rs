@@ -590,6 +590,27 @@ impl Cluster for MemoryCluster<'_> {
         Ok(tag)
     }
 
+    async fn load_merge_graph(&self, _: &[BranchPoint]) -> Result<MergeGraph> {
+        unreachable!("the model has no branches")
+    }
+
+    async fn find_changes(&self, _: ChangesQuery) -> Result<Vec<ChangeDocument>> {
+        unreachable!("the model has no branches")
+    }
+
+    async fn compare_directories(
+        &self,
+        _: &Tree,
+        _: &Tree,
+        _: bool,
+    ) -> Result<Vec<FileDifference<Version>>> {
+        unreachable!("the model has no branches")
+    }
+
+    async fn get_tree_files(&self, _: &Tree, _: &[FilePath]) -> Result<Vec<ListedFile>> {
+        unreachable!("the model has no branches")
+    }
+
     async fn is_partially_restored(&self) -> Result<bool> {
         Ok(false)
     }

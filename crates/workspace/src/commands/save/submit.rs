@@ -13,6 +13,7 @@ use deltastore_model::limits::RELEASE_COUNT_MAX;
 use deltastore_model::{ChangeId, CopySource, ErrorCode, LockRequestId, fold_path};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::commands::branch_merge::pending::is_placeholder;
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::held_locks::{create_lock_refusal, renew_ending_locks};
 use crate::commands::save::predecessors::{select_predecessors, split_predecessors};
@@ -132,6 +133,7 @@ async fn send_change(
     let options = CommitOptions {
         predecessors: split_predecessors(&save.predecessors).1.into(),
         releases: releases.map(|(key, grant)| ([&*prefix, &key].concat(), grant)).collect(),
+        merge: save.merge.clone(),
         ..create_lock_options(workspace, is_forced)?
     };
     match depot.cluster.save_change(request, &options, upload_bytes).await {
@@ -372,6 +374,10 @@ async fn record_versions(
         .state
         .record_moved_keys(&mut update, save.entries.iter().map(|e| fold_path(&e.path)))?;
     workspace.state.record_mark(&mut update, save.mark.as_ref())?;
+    if let Some(merge) = &save.merge {
+        update.remove_setting(setting::PENDING_MERGE);
+        report.merged_branch = Some(merge.source.clone());
+    }
     // A lock that was taken after an interruption of the save is for the next edit.
     let mut renewed = BTreeSet::new();
     if save.grants.is_some() {
@@ -409,6 +415,9 @@ async fn record_versions(
     })?;
     for (entry, SavedVersion { version, other_heads, .. }) in save.entries.into_iter().zip(versions)
     {
+        if is_placeholder(&entry) {
+            continue;
+        }
         let key = fold_path(&entry.path);
         let previous = workspace.state.find_file(&key, &entry.path)?;
         let fetched = if other_heads.is_empty() { None } else { all_heads.next() };

@@ -3,6 +3,7 @@
 use std::hash::Hash;
 
 use deltastore_model::FilePath;
+use serde::{Deserialize, Serialize};
 
 use crate::plan::WorkingFile;
 use crate::plan::renames::pair_unique;
@@ -10,7 +11,7 @@ use crate::plan::tree::{TreeEntry, TreePath};
 use crate::state::file::{Base, FileValue, Source};
 
 /// A file of `base` or `theirs`.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SavedFile {
     /// Relative to the directory of its tree.
     pub path: TreePath,
@@ -31,7 +32,12 @@ impl SavedFile {
         self.path.get_key().as_str()
     }
 
-    fn to_entry(&self) -> TreeEntry {
+    /// Returns this file with a content that no version need have.
+    pub fn with_text(self, text: Vec<u8>) -> Self {
+        Self { value: FileValue::from_bytes(&text, self.value.mode), text: Some(text), ..self }
+    }
+
+    pub fn to_entry(&self) -> TreeEntry {
         TreeEntry { path: self.path.clone(), value: self.value }
     }
 }

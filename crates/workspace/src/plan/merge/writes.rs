@@ -14,7 +14,7 @@ use crate::plan::tree::TreeEntry;
 use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::state::conflict::WrittenMerge;
-use crate::state::file::{FileState, FileValue, Source};
+use crate::state::file::{FileState, FileValue, Relation, Source};
 
 /// Returns the file and the directories of `path` that `new_path` spells otherwise, each with its new name.
 fn list_respelled_paths<'a>(path: &'a str, new_path: &'a str) -> impl Iterator<Item = String> {
@@ -104,6 +104,12 @@ impl WorkingMerge {
             let mut write = self.create_write(prefix, index, self.get_destination(path), *value)?;
             if let Some(ours) = ours.filter(|ours| ours.file.is_tracked()) {
                 write.target = create_renamed_state(prefix, &ours.file, &write.target)?;
+            } else if let Some(source) = write.target.source.as_mut()
+                && write.file.get_base_value().is_some()
+                && prefix.find_key(&source.path).is_none()
+            {
+                // As a merge, the file of another branch would take the id of the one that it replaces.
+                source.relation = Relation::Copy;
             }
             match removal {
                 Some(removal) => plan.add_rename(removal, write),

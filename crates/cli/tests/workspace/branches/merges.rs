@@ -1,0 +1,241 @@
+//! `merge`: what it records, and what it refuses. `tests/system/branches` compares its results with git's.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::common::DevCluster;
+use crate::user::{User, list_fields, start_pair};
+
+const TEXT: &str = "1\n2\n3\n4\n5\n";
+
+fn clone_branch(cluster: &DevCluster, prefix: &str) -> User {
+    let user = User::new(cluster, "a");
+    user.run_json(&["clone", prefix, "."], 0);
+    user
+}
+
+/// Returns workspaces of `game/main` and of its branch `game/dash`.
+pub fn start_branches() -> (DevCluster, User, User) {
+    let files = [("main/text", TEXT), ("main/art/image", "\x000"), ("main/other", "other")];
+    let (cluster, ann, _) = start_pair(&files);
+    ann.run_json(&["branch", "create", "game/main", "game/dash"], 0);
+    let [main, dash] = ["game/main", "game/dash"].map(|prefix| clone_branch(&cluster, prefix));
+    (cluster, main, dash)
+}
+
+fn save_all(user: &User, expected_status: i32) -> Value {
+    user.run_json(&["save", "-m", "merge"], expected_status)
+}
+
+fn count_unmerged(user: &User, source: &str, destination: &str) -> usize {
+    let reply = user.run_json(&["changes", source, "--unmerged-into", destination], 0);
+    reply["changes"].as_array().unwrap().len()
+}
+
+#[test]
+fn merging_back_keeps_what_the_target_has_undone() {
+    let (_cluster, main, dash) = start_branches();
+    assert_eq!(dash.run_json(&["merge", "game/main"], 0)["is_up_to_date"], true);
+    main.save_file("text", TEXT.replace('1', "fix"), 0);
+    dash.run_json(&["mv", "text", "moved"], 0);
+    dash.save_file("moved", TEXT.replace('5', "dash"), 0);
+    assert_eq!(count_unmerged(&dash, "game/main", "game/dash"), 1);
+    let preview = dash.run_json(&["merge", "game/main", "--dry-run"], 0);
+    assert_eq!(list_fields(&preview["files"], "path"), ["moved"]);
+    assert!(dash.list_unsaved().is_empty());
+    dash.run_json(&["merge", "game/main"], 0);
+    assert_eq!(save_all(&dash, 0)["merged_branch"], "game/main/");
+    assert_eq!(count_unmerged(&dash, "game/main", "game/dash"), 0);
+
+    main.run_json(&["undo", "3"], 0);
+    save_all(&main, 0);
+    main.run_json(&["merge", "game/dash"], 0);
+    assert_eq!(main.read_text("moved"), TEXT.replace('5', "dash"));
+    save_all(&main, 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    save_all(&dash, 0);
+    assert_eq!(dash.take_snapshot(), main.take_snapshot());
+    let difference = dash.run_json(&["diff", "--to-prefix", "game/main"], 0);
+    assert_eq!(difference["files"], serde_json::json!([]));
+}
+
+#[test]
+fn conflicts_block_the_save_until_each_is_decided() {
+    let (_cluster, main, dash) = start_branches();
+    for (user, name) in [(&main, "main"), (&dash, "dash")] {
+        user.write_file("text", TEXT.replace('3', name));
+        user.write_file("art/image", format!("\0{name}"));
+        user.write_file("added", name);
+    }
+    main.run_json(&["rm", "other"], 0);
+    dash.write_file("other", "edited");
+    save_all(&main, 0);
+    save_all(&dash, 0);
+    let conflicts = dash.run_json(&["merge", "game/main"], 3)["conflicts"].take();
+    assert_eq!(
+        list_fields(&conflicts, "kind"),
+        ["overlap", "content", "deleted_in_source", "overlap"]
+    );
+    assert_eq!(list_fields(&conflicts, "path"), ["added", "art/image", "other", "text"]);
+    assert!(dash.run_text(&["merge", "game/main"], 3).contains("unsaved merge"));
+    save_all(&dash, 3);
+    dash.write_file("text", "both");
+    dash.run_json(&["resolve", "text", "--take", "theirs"], 1);
+    dash.run_json(&["resolve", "added", "--take", "ours"], 0);
+    assert_eq!(list_fields(&save_all(&dash, 3)["refused"], "path"), ["art/image", "other"]);
+    dash.run_json(&["resolve", "art", "--take", "theirs"], 0);
+    assert_eq!(
+        list_fields(&dash.run_json(&["status"], 0)["merge"]["conflicts"], "path"),
+        ["other"]
+    );
+    dash.run_json(&["resolve", "other"], 0);
+    save_all(&dash, 0);
+    let texts = ["added", "art/image", "other", "text"].map(|path| dash.read_text(path));
+    assert_eq!(texts, ["dash", "\0main", "edited", "both"]);
+    main.run_json(&["merge", "game/dash"], 0);
+    assert_eq!(main.take_snapshot(), dash.take_snapshot());
+}
+
+#[test]
+fn no_save_records_a_merge_that_it_lacks() {
+    let (_cluster, main, dash) = start_branches();
+    main.write_file("new", "new");
+    main.write_file("text", "main");
+    save_all(&main, 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    dash.run_json(&["save", "text", "-m", "part"], 3);
+    dash.save_file("other", "unrelated", 0);
+
+    fs::remove_file(dash.root.join("new")).unwrap();
+    assert_eq!(list_fields(&save_all(&dash, 3)["refused"], "path"), ["new"]);
+    dash.run_json(&["merge", "game/main"], 0);
+    dash.run_json(&["revert", "text"], 0);
+    dash.write_file("text", "an edit without the merge");
+    assert_eq!(list_fields(&save_all(&dash, 3)["refused"], "path"), ["text"]);
+    dash.run_json(&["merge", "game/main"], 3);
+
+    for command in [&["merge", "--abort"][..], &["revert", "."], &["sync", "--exact"]] {
+        dash.run_json(command, 0);
+        assert_eq!((dash.list_unsaved(), dash.read_text("text")), (Vec::new(), TEXT.into()));
+        dash.write_file("other", command[0]);
+        assert_eq!(save_all(&dash, 0)["merged_branch"], Value::Null);
+        assert_eq!(count_unmerged(&dash, "game/main", "game/dash"), 1);
+        dash.run_json(&["merge", "game/main"], 0);
+    }
+    dash.run_json(&["revert", "new"], 0);
+    dash.run_json(&["resolve", "new"], 0);
+    save_all(&dash, 0);
+    assert_eq!(dash.run_json(&["merge", "game/main"], 0)["is_up_to_date"], true);
+}
+
+#[test]
+fn a_merge_without_a_difference_is_recorded_once() {
+    let (_cluster, main, dash) = start_branches();
+    main.save_file("text", "fix", 0);
+    dash.run_json(&["cherry-pick", "game/main", "3"], 0);
+    save_all(&dash, 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    let report = save_all(&dash, 0);
+    assert_eq!(
+        (&report["merged_branch"], &report["files"]),
+        (&"game/main/".into(), &serde_json::json!([]))
+    );
+    main.run_json(&["merge", "game/dash"], 0);
+    save_all(&main, 0);
+    assert_eq!(dash.run_json(&["merge", "game/main"], 0)["is_up_to_date"], true);
+    dash.run_json(&["undo", "4"], 0);
+    save_all(&dash, 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    assert_eq!(dash.read_text("text"), TEXT);
+}
+
+#[test]
+fn a_merge_that_another_has_overtaken_is_not_saved() {
+    let (cluster, main, dash) = start_branches();
+    let other = clone_branch(&cluster, "game/dash");
+    main.save_file("text", "temporary", 0);
+    other.run_json(&["merge", "game/main"], 0);
+    main.save_file("text", TEXT, 0);
+    main.save_file("new", "new", 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    save_all(&other, 0);
+    assert!(dash.run_text(&["save", "-m", "late"], 3).contains("someone has merged"));
+    dash.run_json(&["merge", "--abort"], 0);
+    assert!(dash.run_text(&["merge", "game/main"], 1).contains("outdated"));
+    dash.run_json(&["sync"], 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    assert_eq!(dash.take_snapshot(), main.take_snapshot());
+}
+
+#[test]
+fn a_refused_merge_changes_nothing() {
+    let (cluster, main, dash) = start_branches();
+    main.save_file(".deltastorelockable", "image\n", 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    save_all(&dash, 0);
+    main.run_json(&["edit", "art/image"], 0);
+    main.write_file("art/image", "\x001");
+    main.write_file("text", "main");
+    save_all(&main, 0);
+    let check_refusal = |user: &User, source, expected_status, expected_text| {
+        let (before, text) =
+            (user.take_snapshot(), user.run_text(&["merge", source], expected_status));
+        assert!(text.contains(expected_text), "{text}");
+        assert_eq!(user.take_snapshot(), before);
+        assert_eq!(user.run_json(&["status"], 0)["merge"], Value::Null);
+    };
+    check_refusal(&dash, "game/dash", 2, "overlaps");
+    check_refusal(&dash, "game/absent", 3, "no common ancestor");
+    check_refusal(&clone_branch(&cluster, "game/dash/art"), "game/main/art", 3, "only parts");
+    let token = dash.create_token(&["--read=game/main/art/", "--write=game/dash/"]);
+    check_refusal(&dash.use_token(&token), "game/main", 1, "right to read all");
+    let partial = User::new(&cluster, "a");
+    partial.run_json(&["clone", "game/dash", ".", "--include", "art"], 0);
+    check_refusal(&partial, "game/main", 1, "does not include");
+    partial.run_json(&["lock", "art/image"], 0);
+    check_refusal(&dash, "game/main", 3, "locked");
+    partial.run_json(&["unlock", "art/image"], 0);
+    dash.write_file("text", "unsaved");
+    check_refusal(&dash, "game/main", 1, "unsaved");
+    dash.run_json(&["revert", "text"], 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    assert_eq!(dash.run_json(&["status"], 0)["locked"], serde_json::json!(["art/image"]));
+    save_all(&dash, 0);
+
+    main.run_json(&["edit", "art/image"], 0);
+    main.save_file("art/image", "\x002", 0);
+    partial.run_json(&["sync"], 0);
+    partial.run_json(&["merge", "game/main"], 0);
+    assert_eq!(save_all(&partial, 0)["merged_branch"], "game/main/");
+}
+
+#[test]
+fn a_merge_through_a_hidden_branch_counts() {
+    let (cluster, main, dash) = start_branches();
+    dash.save_file("text", "dash", 0);
+    main.run_json(&["branch", "create", "game/dash", "game/secret"], 0);
+    main.run_json(&["merge", "game/secret"], 0);
+    save_all(&main, 0);
+    main.run_json(&["undo", "5"], 0);
+    save_all(&main, 0);
+    let token = main.create_token(&["--write=game/main/", "--read=game/dash/"]);
+    let restricted = clone_branch(&cluster, "game/main").use_token(&token);
+    assert_eq!(restricted.run_json(&["merge", "game/dash"], 0)["is_up_to_date"], true);
+}
+
+#[test]
+fn a_branch_that_was_copied_from_a_tag_merges_from_that_tree() {
+    let (cluster, main, _) = start_branches();
+    clone_branch(&cluster, "game/main").save_file("other", "after the tag", 0);
+    main.save_file("text", "in the tag", 0);
+    main.run_json(&["tag", "create", "game/mixed"], 0);
+    main.run_json(&["branch", "create", "game/main", "game/copy", "--tag", "game/mixed"], 0);
+    let copy = clone_branch(&cluster, "game/copy");
+    copy.save_file("text", "in the copy", 0);
+    copy.run_json(&["merge", "game/main"], 0);
+    assert_eq!(
+        ["text", "other"].map(|path| copy.read_text(path)),
+        ["in the copy", "after the tag"]
+    );
+}

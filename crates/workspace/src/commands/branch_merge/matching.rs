@@ -1,0 +1,169 @@
+//! Finding each file in the three trees of a merge of branches.
+//!
+//! File ids decide nearly always. The later rules are for copied branches, for a file that both sides
+//! have added, and for histories without origins.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+
+use deltastore_client::Result;
+use deltastore_model::FileId;
+
+use crate::commands::branch_merge::trees::PartialTree;
+use crate::commands::merge::read_saved_text;
+use crate::plan::merge::sides::SavedFile;
+use crate::plan::renames::pair_unique;
+use crate::plan::text::are_similar_texts;
+use crate::prefix::Prefix;
+use crate::remote::depot::Depot;
+use crate::remote::file_roots::FileRoots;
+use crate::remote::map_concurrently;
+
+/// One file in the base, in ours and in theirs.
+pub type Triple = [Option<SavedFile>; 3];
+
+/// The files of two trees that are known to be the same.
+struct Pairs<'a> {
+    files: [&'a [SavedFile]; 2],
+    /// For each tree, the indexes that have no partner yet.
+    unpaired: [Vec<usize>; 2],
+    /// From the index in the first tree to that in the second.
+    partners: HashMap<usize, usize>,
+}
+
+impl<'a> Pairs<'a> {
+    fn new(files: [&'a [SavedFile]; 2], unpaired: [Vec<usize>; 2]) -> Self {
+        Self { files, unpaired, partners: HashMap::new() }
+    }
+
+    fn is_complete(&self) -> bool {
+        self.unpaired.iter().any(Vec::is_empty)
+    }
+
+    fn list_unpaired(&self, side: usize) -> impl Iterator<Item = (usize, &'a SavedFile)> {
+        let files = self.files[side];
+        self.unpaired[side].iter().map(move |&index| (index, &files[index]))
+    }
+
+    fn find_partner(&self, index: usize) -> Option<&'a SavedFile> {
+        self.partners.get(&index).map(|&partner| &self.files[1][partner])
+    }
+
+    /// Returns the unpaired files that alone have their description.
+    fn find_pairs<T: Eq + Hash>(
+        &self,
+        describe: impl Fn(&'a SavedFile) -> Option<T>,
+    ) -> Vec<(usize, usize)> {
+        let [left, right] = [0, 1].map(|side| {
+            self.list_unpaired(side).filter_map(|(index, file)| Some((index, describe(file)?)))
+        });
+        pair_unique(left, right)
+    }
+
+    fn add_pairs(&mut self, pairs: Vec<(usize, usize)>) {
+        let (mut left, mut right): (Vec<_>, Vec<_>) = pairs.iter().copied().unzip();
+        for (unpaired, paired) in self.unpaired.iter_mut().zip([&mut left, &mut right]) {
+            paired.sort_unstable();
+            unpaired.retain(|index| paired.binary_search(index).is_err());
+        }
+        self.partners.extend(pairs);
+    }
+
+    /// An id that has several paths in a tree keeps those that both have.
+    fn pair_by_id(&mut self, find_id: impl Fn(&SavedFile) -> Option<FileId>) {
+        self.add_pairs(self.find_pairs(|file| Some((find_id(file)?, file.get_key()))));
+        self.add_pairs(self.find_pairs(find_id));
+    }
+
+    async fn pair_by_identity(&mut self, roots: &FileRoots<'_>) -> Result<()> {
+        self.pair_by_id(|file| file.source.file_id);
+        if self.is_complete() {
+            return Ok(());
+        }
+        let unpaired = self.list_unpaired(0).chain(self.list_unpaired(1));
+        let find_root = async |(_, file): (_, &SavedFile)| {
+            Ok((file.source.id, roots.find_saved_root(file).await?))
+        };
+        let found = HashMap::<_, _>::from_iter(map_concurrently(unpaired, find_root).await?);
+        self.pair_by_id(|file| found[&file.source.id]);
+        Ok(())
+    }
+
+    /// Returns the files of the base, the first tree, that have one path with a file of another id. That
+    /// is an edit as far as the `other` side's changes must be merged with it, and else a replacement.
+    async fn find_edits(&self, depot: &Depot<'_>, other: &Self) -> Result<Vec<(usize, usize)>> {
+        let confirm_pair = async |(index, partner): (usize, usize)| {
+            let (base, side) = (&self.files[0][index], &self.files[1][partner]);
+            let other = other.find_partner(index);
+            let is_edit = if base.value == side.value {
+                true
+            } else if other.is_some_and(|other| other.to_entry() == base.to_entry()) {
+                false
+            } else {
+                match futures::try_join!(
+                    read_saved_text(depot, base),
+                    read_saved_text(depot, side)
+                )? {
+                    (Some(base), Some(side)) => are_similar_texts(&base, &side),
+                    // A rename would move any file without a conflict.
+                    _ => other.is_none_or(|other| other.get_key() == base.get_key()),
+                }
+            };
+            Ok(is_edit.then_some((index, partner)))
+        };
+        let pairs = self.find_pairs(|file| Some(file.get_key()));
+        Ok(map_concurrently(pairs, confirm_pair).await?.into_iter().flatten().collect())
+    }
+
+    /// Pairs the files that `side`, the second tree, has renamed under an id of its own. A deletion has
+    /// the id of the file that it ends.
+    async fn pair_renames(&mut self, depot: &Depot<'_>, side: &PartialTree<'_>) -> Result<()> {
+        let Some(tree) = side.tree.filter(|_| !self.is_complete()) else { return Ok(()) };
+        let prefix = Prefix::parse(&tree.prefix)?;
+        let (indexes, paths): (Vec<_>, Vec<_>) = (self.list_unpaired(0))
+            .filter_map(|(index, file)| Some((index, prefix.get_key_path(file.get_key()).ok()?)))
+            .unzip();
+        let files = indexes.into_iter().zip(depot.cluster.get_tree_files(tree, &paths).await?);
+        let deleted = files.filter_map(|(index, file)| {
+            file.heads.last().filter(|head| head.deleted).map(|head| (index, Some(head.file_id)))
+        });
+        let added = self.list_unpaired(1).map(|(index, file)| (index, file.source.file_id));
+        self.add_pairs(pair_unique(deleted, added));
+        self.add_pairs(self.find_pairs(|file| Some(file.value.content).filter(|c| c.size > 0)));
+        Ok(())
+    }
+}
+
+/// Returns every file of `trees`, which are a base and two sides.
+pub async fn match_trees(
+    depot: &Depot<'_>,
+    roots: &FileRoots<'_>,
+    trees: [PartialTree<'_>; 3],
+) -> Result<Vec<Triple>> {
+    let [base, ours, theirs] = trees.each_ref().map(|tree| &tree.files[..]);
+    let mut sides = [ours, theirs]
+        .map(|side| Pairs::new([base, side], [base, side].map(|all| (0..all.len()).collect())));
+    for side in &mut sides {
+        side.pair_by_identity(roots).await?;
+    }
+    let edits = [
+        sides[0].find_edits(depot, &sides[1]).await?,
+        sides[1].find_edits(depot, &sides[0]).await?,
+    ];
+    for ((side, edits), tree) in sides.iter_mut().zip(edits).zip(&trees[1..]) {
+        side.add_pairs(edits);
+        side.pair_renames(depot, tree).await?;
+    }
+    let mut additions = Pairs::new([ours, theirs], sides.each_ref().map(|s| s.unpaired[1].clone()));
+    additions.pair_by_identity(roots).await?;
+    additions.add_pairs(additions.find_pairs(|file| Some(file.get_key())));
+
+    let common = (0..base.len()).map(|index| {
+        [Some(&base[index]), sides[0].find_partner(index), sides[1].find_partner(index)]
+    });
+    let our_additions = (sides[0].list_unpaired(1))
+        .map(|(index, file)| [None, Some(file), additions.find_partner(index)]);
+    let their_additions = additions.list_unpaired(1).map(|(_, file)| [None, None, Some(file)]);
+    let triples = common.chain(our_additions).chain(their_additions);
+    Ok(triples.map(|triple| triple.map(Option::<&SavedFile>::cloned)).collect())
+}

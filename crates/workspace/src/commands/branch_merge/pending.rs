@@ -1,0 +1,327 @@
+//! A merge of branches between its writes and its save: resolving, abandoning and recording it.
+//!
+//! The record makes the source's tree the base of the next merge, so whatever the save lacks is never
+//! offered again. A save therefore has all of the merge, or is refused.
+
+use std::collections::HashSet;
+
+use deltastore_client::{BranchPoint, Error, Result};
+use deltastore_model::api::MergeRequest;
+use deltastore_model::fold_path;
+
+use crate::commands::merge::{execute_merge, plan_merge};
+use crate::commands::observe::{list_undecided_paths, load_constraints, observe_keys};
+use crate::commands::restore::revert_files;
+use crate::commands::save::submit::record_stored_save;
+use crate::paths::quote_argument;
+use crate::plan::WorkingFile;
+use crate::plan::merge::sides::{FileSides, SavedFile};
+use crate::plan::merge::{MergeOptions, MergePlan, PickPolicy};
+use crate::plan::resolve::find_origin;
+use crate::prefix::Prefix;
+use crate::remote::depot::Depot;
+use crate::report::{
+    EditReport, MergeConflict, MergeConflictKind, MergeReport, MergeSummary, SaveReport, SyncReport,
+};
+use crate::selection::Selection;
+use crate::state::pending::PendingEntry;
+use crate::state::pending_merge::{MergedPath, OpenConflict, PendingMerge};
+use crate::state::setting;
+use crate::workspace::Workspace;
+
+/// A change needs an entry, so a merge that alters no file deletes a path with this start, which never
+/// existed. That cannot conflict with anyone's edit or lock.
+const PLACEHOLDER_PREFIX: &str = ".deltastoremerge-";
+
+pub fn summarize_merge(merge: &PendingMerge) -> MergeSummary {
+    let reverted = merge.files.values().filter(|file| file.is_reverted).map(|file| MergeConflict {
+        path: file.path.clone(),
+        kind: MergeConflictKind::Reverted,
+        source_path: None,
+    });
+    let open = merge.conflicts.iter().map(|conflict| conflict.description.clone());
+    let mut conflicts = Vec::from_iter(open.chain(reverted));
+    conflicts.sort_by(|left, right| left.path.cmp(&right.path));
+    let MergeRequest { source, number, .. } = &merge.request;
+    MergeSummary { source: source.clone(), source_number: *number, conflicts }
+}
+
+/// Returns the pending merge, without the overlaps whose conflict markers are gone.
+pub fn describe_pending_merge(workspace: &Workspace) -> Result<Option<MergeSummary>> {
+    let Some(mut merge) = workspace.state.get_setting(setting::PENDING_MERGE)? else {
+        return Ok(None);
+    };
+    let is_overlap =
+        |conflict: &OpenConflict| conflict.description.kind == MergeConflictKind::Overlap;
+    let keys =
+        merge.conflicts.iter().filter(|c| is_overlap(c)).filter_map(|c| c.our_key.as_deref());
+    let undecided =
+        HashSet::<_>::from_iter(list_undecided_paths(workspace, &observe_keys(workspace, keys)?)?);
+    merge.conflicts.retain(|c| !is_overlap(c) || undecided.contains(&c.description.path));
+    Ok(Some(summarize_merge(&merge)))
+}
+
+fn format_command(merge: &PendingMerge) -> String {
+    format!("`deltastore merge {}`", quote_argument(merge.request.source.trim_end_matches('/')))
+}
+
+/// Stores `merge` with the results of the writes in `edit`.
+pub fn finish_writes(
+    workspace: &mut Workspace,
+    merge: &mut PendingMerge,
+    edit: &EditReport,
+) -> Result<()> {
+    // A change of case is no write of the plan.
+    for path in edit.files.iter().map(|file| &file.path) {
+        let key = fold_path(path);
+        let value = workspace.state.find_file(&key, path)?.get_base_value();
+        merge.files.entry(key).or_insert(MergedPath {
+            path: path.clone(),
+            value,
+            is_reverted: false,
+        });
+    }
+    for path in edit.failures.iter().map(|failure| &failure.path) {
+        let failed = MergedPath { path: path.clone(), value: None, is_reverted: true };
+        merge.files.entry(fold_path(path)).or_insert(failed).is_reverted = true;
+    }
+    merge.is_written = true;
+    workspace.state.commit_merge(Some(merge))
+}
+
+fn observe_merged_files(workspace: &Workspace, merge: &PendingMerge) -> Result<Vec<WorkingFile>> {
+    observe_keys(workspace, merge.files.keys().map(String::as_str))
+}
+
+/// Reverts the files of the pending merge, with any later edits of them, and ends it.
+pub async fn abort_merge(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<SyncReport> {
+    record_stored_save(workspace, Some(depot)).await?;
+    let Some(mut merge) = workspace.state.get_setting(setting::PENDING_MERGE)? else {
+        return Err(Error::Workspace("this workspace has no unsaved merge".into()));
+    };
+    // No save records a merge whose reversal was interrupted.
+    merge.is_written = false;
+    workspace.state.commit_merge(Some(&merge))?;
+    let mut files = observe_merged_files(workspace, &merge)?;
+    files.retain(|working| working.file.is_tracked() && working.has_unsaved_work());
+    let mut report = SyncReport::default();
+    if !files.is_empty() {
+        let selection = files.into_iter().map(|working| working.key).collect();
+        report = revert_files(workspace, depot, &selection).await?;
+    }
+    if report.failures.is_empty() {
+        workspace.state.commit_merge(None)?;
+    }
+    Ok(report)
+}
+
+/// Makes room for a merge of `source`. A pending one of it that was interrupted or partly reverted is
+/// aborted, unless that would lose an edit.
+pub async fn restart_merge(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    source: &Prefix,
+    is_dry_run: bool,
+) -> Result<()> {
+    let Some(merge) = workspace.state.get_setting(setting::PENDING_MERGE)? else { return Ok(()) };
+    let files = observe_merged_files(workspace, &merge)?;
+    let results = || files.iter().zip(merge.files.values());
+    let is_intact = merge.is_written
+        && results().all(|(working, file)| !file.is_reverted && working.get_value() == file.value);
+    let is_edited = results().any(|(working, file)| {
+        working.get_value() != file.value && working.has_unsaved_work() && working.local.is_some()
+    });
+    let is_repeated = fold_path(&merge.request.source) == fold_path(source.as_str());
+    if is_repeated
+        && !(is_intact || is_edited || is_dry_run)
+        && abort_merge(workspace, depot).await?.failures.is_empty()
+    {
+        return Ok(());
+    }
+    Err(Error::NeedsDecision(format!(
+        "this workspace has an unsaved merge of source={:?}, which `deltastore status` shows; run \
+         `deltastore save` to finish it, or `deltastore merge --abort` to revert its files",
+        merge.request.source
+    )))
+}
+
+/// Returns the sides that give the file of `conflict` the source's changes, or with `PickPolicy::Keep`
+/// its saved content.
+fn create_sides(
+    workspace: &Workspace,
+    conflict: OpenConflict,
+    policy: PickPolicy,
+) -> Result<FileSides> {
+    let working = observe_keys(workspace, conflict.our_key.as_deref())?.pop();
+    let ours = working.filter(|working| working.local.is_some());
+    if policy == PickPolicy::Take {
+        return Ok(FileSides { base: conflict.base, ours, theirs: conflict.theirs });
+    }
+    let prefix = &workspace.prefix;
+    let find_saved = |working: &WorkingFile| {
+        let origin = find_origin(prefix, &working.file)?;
+        SavedFile::new(&working.file.path, prefix.get_server_path(&origin.path).ok()?, origin.base)
+    };
+    let theirs = ours.as_ref().and_then(find_saved);
+    Ok(FileSides { base: None, ours: ours.filter(|_| theirs.is_some()), theirs })
+}
+
+/// Decides the conflicts of the pending merge in `selection`. `side` is `ours` or `theirs`; without it
+/// the working files stay. Returns `None` if the merge has no such conflict.
+pub async fn resolve_merged_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    side: Option<&str>,
+    is_forced: bool,
+) -> Result<Option<MergeReport>> {
+    let merge = workspace.state.get_setting(setting::PENDING_MERGE)?;
+    let Some(mut merge) = merge.filter(|merge| merge.is_written) else { return Ok(None) };
+    let is_selected = |conflict: &mut OpenConflict| {
+        let MergeConflict { path, source_path, .. } = &conflict.description;
+        source_path.iter().chain([path]).any(|path| selection.contains(&fold_path(path)))
+    };
+    let mut conflicts = Vec::from_iter(merge.conflicts.extract_if(.., is_selected));
+    let keys = merge.files.keys().map(String::as_str).filter(|key| selection.contains(key));
+    let mut reverted = observe_keys(workspace, keys)?;
+    reverted.retain(|working| !has_arrived(&merge.files[&working.key], working));
+    if conflicts.is_empty() && reverted.is_empty() {
+        return Ok(None);
+    }
+    let policy = match (side, reverted.first()) {
+        (None | Some("ours"), _) => PickPolicy::Keep,
+        (Some("theirs"), None) => PickPolicy::Take,
+        (Some("theirs"), Some(working)) => {
+            return Err(Error::NeedsDecision(format!(
+                "path={:?} was reverted since the merge; run {} to merge it again",
+                working.file.path,
+                format_command(&merge)
+            )));
+        }
+        (Some(side), _) => {
+            let message =
+                format!("take={side:?} must be `ours` or `theirs` in a merge of branches");
+            return Err(Error::InvalidOptions(message));
+        }
+    };
+    for working in reverted {
+        merge.files.remove(&working.key);
+    }
+    conflicts.retain(|_| side.is_some());
+    let files = conflicts.into_iter().map(|conflict| create_sides(workspace, conflict, policy));
+    let options =
+        MergeOptions { policy, is_replacement: policy == PickPolicy::Keep, ..Default::default() };
+    let constraints = load_constraints(workspace)?;
+    let MergePlan { plan, added_paths, .. } =
+        plan_merge(workspace, depot, &constraints, files.collect::<Result<_>>()?, options).await?;
+    for write in &plan.writes {
+        let (key, file, local) = (write.key.clone(), write.file.clone(), write.local.clone());
+        let working = WorkingFile { key, file, local };
+        if !is_forced && merge.files.get(&write.key).is_none_or(|f| f.value != working.get_value())
+        {
+            working.check_replaceable(&constraints.locks)?;
+        }
+        let (path, value) = (write.target.path.clone(), write.value);
+        merge.files.insert(working.key, MergedPath { path, value, is_reverted: false });
+    }
+    // The file of another conflict may have been in the way.
+    let written_keys = HashSet::<_>::from_iter(plan.writes.iter().map(|write| &write.key));
+    merge
+        .conflicts
+        .iter_mut()
+        .for_each(|c| _ = c.our_key.take_if(|key| written_keys.contains(key)));
+    // Until the writes have ended, the stored merge keeps the conflicts, so a repetition finds them.
+    let edit = execute_merge(workspace, depot, plan, added_paths).await?;
+    if edit.failures.is_empty() {
+        finish_writes(workspace, &mut merge, &edit)?;
+    }
+    Ok(Some(MergeReport { summary: summarize_merge(&merge), is_up_to_date: false, edit }))
+}
+
+/// Returns whether `working` has the result `merged`, or an edit of it.
+fn has_arrived(merged: &MergedPath, working: &WorkingFile) -> bool {
+    !merged.is_reverted && (working.has_unsaved_work() || working.get_value() == merged.value)
+}
+
+/// Fails if another merge into the destination has replaced the bases of `request`. Returns `request` for
+/// the present tree.
+async fn confirm_bases(depot: &Depot<'_>, merge: &PendingMerge) -> Result<MergeRequest> {
+    let request = merge.request.clone();
+    let number = depot.cluster.get_current_position(&request.destination).await?.number;
+    let source = BranchPoint { directory: request.source.clone(), number: request.number };
+    let points = [source, BranchPoint { directory: request.destination.clone(), number }];
+    let numbers = [request.destination_number.unwrap_or(number), number];
+    if numbers[0] == number
+        || (depot.cluster.load_merge_graph(&points).await?).has_same_bases(
+            &points[0],
+            &request.destination,
+            numbers,
+        )
+    {
+        return Ok(MergeRequest { destination_number: Some(number), ..request });
+    }
+    Err(Error::NeedsDecision(format!(
+        "nothing was saved, because someone has merged changes of source={:?} since this merge; run \
+         `deltastore merge --abort`, `deltastore sync` and {}",
+        request.source,
+        format_command(merge)
+    )))
+}
+
+/// Returns the merge that a save of `unsaved` records. If it adds a refusal to `report`, nothing may be
+/// saved. A save of other files than those of the merge leaves it pending.
+pub async fn check_pending_merge(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    selection: &Selection,
+    unsaved: &[WorkingFile],
+    report: &mut SaveReport,
+) -> Result<Option<MergeRequest>> {
+    let Some(merge) = workspace.state.get_setting(setting::PENDING_MERGE)? else { return Ok(None) };
+    let command = format_command(&merge);
+    if !selection.is_all() {
+        if let Some(working) = unsaved.iter().find(|working| merge.files.contains_key(&working.key))
+        {
+            let message =
+                "It belongs to a merge, which is saved whole. Run `deltastore save` without paths.";
+            report.add_refusal(&working.file.path, message);
+        }
+        return Ok(None);
+    } else if !merge.is_written {
+        return Err(Error::NeedsDecision(format!(
+            "nothing was saved, because a merge was interrupted; run {command} again, or \
+             `deltastore merge --abort`"
+        )));
+    }
+    for OpenConflict { description, .. } in &merge.conflicts {
+        if description.kind != MergeConflictKind::Overlap {
+            let message = "The merge has a conflict. Run `deltastore resolve PATH` to keep the working \
+                           file, or add `--take theirs`.";
+            report.add_refusal(&description.path, message);
+        }
+    }
+    let mut saved_keys = HashSet::<_>::from_iter(unsaved.iter().map(|working| &*working.key));
+    report.stale.iter().for_each(|path| _ = saved_keys.remove(&*fold_path(path)));
+    for (key, file) in &merge.files {
+        let is_saved = saved_keys.contains(&**key)
+            || workspace.state.find_file(key, key)?.get_base_value() == file.value;
+        if file.is_reverted || !is_saved {
+            let message = format!(
+                "The save would lack the merge's result for it. Run {command} to merge it again, or \
+                 `deltastore resolve PATH` to leave that out for good."
+            );
+            report.add_refusal(&file.path, &message);
+        }
+    }
+    if report.is_refused() { Ok(None) } else { confirm_bases(depot, &merge).await.map(Some) }
+}
+
+/// Returns the only entry of the change that records `merge` and alters no file.
+pub fn create_placeholder(merge: &MergeRequest) -> PendingEntry {
+    let path = format!("{PLACEHOLDER_PREFIX}{}", merge.destination_number.unwrap_or_default());
+    PendingEntry { path, ..PendingEntry::default() }
+}
+
+pub fn is_placeholder(entry: &PendingEntry) -> bool {
+    entry.value.is_none() && entry.parents.is_empty() && entry.path.starts_with(PLACEHOLDER_PREFIX)
+}

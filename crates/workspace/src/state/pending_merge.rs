@@ -1,0 +1,77 @@
+//! A merge of another branch that is in the working files, and that no save has recorded yet.
+
+use std::collections::BTreeMap;
+
+use deltastore_client::Result;
+use deltastore_model::api::MergeRequest;
+use serde::{Deserialize, Serialize};
+
+use crate::plan::merge::sides::SavedFile;
+use crate::plan::{Write, WriteSource};
+use crate::report::MergeConflict;
+use crate::state::file::FileValue;
+use crate::state::{State, Update, setting};
+
+/// A file that the merge changes.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct MergedPath {
+    pub path: String,
+    pub value: Option<FileValue>,
+    /// Whether its write has failed, or a command has given it the value of its parent again.
+    pub is_reverted: bool,
+}
+
+/// A file that the merge has left to `resolve`, or has given conflict markers.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OpenConflict {
+    pub description: MergeConflict,
+    pub base: Option<SavedFile>,
+    /// The key of the working file, if it has one.
+    pub our_key: Option<String>,
+    pub theirs: Option<SavedFile>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PendingMerge {
+    pub request: MergeRequest,
+    /// False from before the first write until after the last.
+    pub is_written: bool,
+    /// By key.
+    pub files: BTreeMap<String, MergedPath>,
+    pub conflicts: Vec<OpenConflict>,
+}
+
+impl State {
+    /// Adds to `update` what the `writes` of another command mean for the pending merge. It ends once
+    /// all of its files are reverted.
+    pub fn record_merge_reversals(&self, update: &mut Update, writes: &[Write]) -> Result<()> {
+        let Some(mut merge) = self.get_setting(setting::PENDING_MERGE)? else { return Ok(()) };
+        let mut is_changed = false;
+        for Write { key, target, value, source, .. } in writes {
+            let Some(file) = merge.files.get_mut(key) else { continue };
+            if target.is_removed && value.is_none() {
+                // `rm` and `mv` build on the merge.
+                file.value = None;
+            } else if *value == target.get_base_value() || matches!(source, WriteSource::Base) {
+                file.is_reverted = true;
+            }
+            is_changed = true;
+        }
+        if is_changed && merge.files.values().all(|file| file.is_reverted) {
+            update.remove_setting(setting::PENDING_MERGE);
+        } else if is_changed {
+            update.put_setting(setting::PENDING_MERGE, &merge);
+        }
+        Ok(())
+    }
+
+    /// Replaces the pending merge.
+    pub fn commit_merge(&mut self, merge: Option<&PendingMerge>) -> Result<()> {
+        let mut update = Update::default();
+        match merge {
+            Some(merge) => update.put_setting(setting::PENDING_MERGE, merge),
+            None => update.remove_setting(setting::PENDING_MERGE),
+        }
+        self.commit_update(update)
+    }
+}
