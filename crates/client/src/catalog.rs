@@ -288,12 +288,6 @@ impl Client {
         self.request_verification(route, body).await
     }
 
-    /// Returns whether the cluster was restored from a backup that lacked records or contents.
-    pub async fn is_partially_restored(&self) -> Result<bool> {
-        let restores = self.get_layout().await?.layout.restores;
-        Ok(restores.last().and_then(|restore| restore.completion).is_some_and(|c| c.is_partial))
-    }
-
     /// Returns whether every site lacks the content of the version `id`, although it is not purged.
     /// Fails if no site has it and one cannot tell.
     pub async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashSet};
 
 use deltastore_model::api::{
-    self, BATCH_ENTRY_COUNT_MAX, Continuity, FeedPosition, FeedReply, Identity,
+    self, BATCH_ENTRY_COUNT_MAX, Continuity, FeedPosition, FeedReply, Identity, Losses,
     POLL_FEED_COUNT_MAX, PollReply, PollRequest,
 };
 use deltastore_model::{ChangeId, ErrorCode, PathPrefix};
@@ -28,6 +28,7 @@ pub struct DepotState {
     pub feeds: Vec<Option<Changes>>,
     /// The heads of the first of `paths`. For the others, and for `None`, use `Client::get_heads`.
     pub heads: Vec<Option<Vec<Version>>>,
+    pub losses: Losses,
 }
 
 fn list_change_ids(files: &[api::FileDocument]) -> impl Iterator<Item = ChangeId> {
@@ -41,7 +42,7 @@ impl Client {
         first.unnumbered.truncate(BATCH_ENTRY_COUNT_MAX);
         first.feeds.truncate(POLL_FEED_COUNT_MAX);
         first.paths.truncate(POLL_FEED_COUNT_MAX);
-        let PollReply { identity, continuity, position, mut numbered, feeds, heads } =
+        let PollReply { identity, continuity, position, mut numbered, feeds, heads, losses } =
             self.send_poll(&first).await?;
         check_result_count(feeds.len(), first.feeds.len())?;
         let first_ids = feeds.iter().flatten().flat_map(|page| list_change_ids(&page.files));
@@ -73,7 +74,7 @@ impl Client {
         for ids in Vec::from_iter(ids).chunks(BATCH_ENTRY_COUNT_MAX) {
             numbered.extend(self.send_poll(&create_request(ids)).await?.numbered);
         }
-        Ok(DepotState { identity, continuity, position, numbered, feeds, heads })
+        Ok(DepotState { identity, continuity, position, numbered, feeds, heads, losses })
     }
 
     /// Like `finish_feed`, for a feed with `includes`, which only a poll accepts.

@@ -100,9 +100,7 @@ pub trait Cluster {
         to: &Tree,
         compares_ids: bool,
     ) -> Result<Vec<FileDifference<Version>>>;
-    async fn get_tree_files(&self, tree: &Tree, paths: &[FilePath]) -> Result<Vec<ListedFile>>;
 
-    async fn is_partially_restored(&self) -> Result<bool>;
     async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool>;
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes>;
     async fn download_files(

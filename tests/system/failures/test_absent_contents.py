@@ -2,9 +2,10 @@
 
 from random import Random
 
-from backup.test_known_issues import expect_failure, open_setup
+import pytest
+
 from cluster import compute_hash, wait_until
-from operations import MIB, create_user, get_reference, open_dev, run_cli, stage_contents
+from operations import MIB, create_user, get_reference, open_dev, run_cli, send_json, stage_contents
 
 
 async def test_purge_of_a_hash_that_only_a_silent_node_stores_is_unavailable():
@@ -39,7 +40,7 @@ async def test_retry_under_a_full_storage_key_is_accepted_at_a_site_that_lacks_i
         assert (await stage_content(second, 4))["failure"]["error"] == "too_large"
 
 
-async def lose_only_content(cluster):
+async def erase_contents(cluster):
     await cluster.wait_until_converged()
     cluster.kill_nodes(cluster.nodes)
     for node in cluster.nodes:
@@ -47,6 +48,10 @@ async def lose_only_content(cluster):
             path.unlink()
     cluster.restart_nodes(cluster.nodes)
     await cluster.wait_until_ready()
+
+
+async def lose_only_content(cluster):
+    await erase_contents(cluster)
     await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=1))
 
 
@@ -74,12 +79,48 @@ async def test_content_that_no_site_has_is_a_final_error_and_its_path_is_reporte
         await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=0))
 
 
-@expect_failure("a workspace asks for lost contents only after a damaged restore")
-async def test_rm_keeps_the_last_copy_of_a_lost_content(tmp_path):
-    async with open_setup(sites=2) as cluster:
+def list_copies(directory):
+    files = [path for path in directory.rglob("*") if path.is_file()]
+    return [path.relative_to(directory) for path in files if path.read_bytes() == b"content"]
+
+
+async def test_rm_keeps_the_last_copy_of_a_lost_content_until_save_repairs_it(tmp_path):
+    async with open_dev(sites=2) as cluster:
         admin = cluster.nodes[0].client
-        await admin.save_file("game/lost", b"content")
+        version = await admin.save_file("game/lost", b"content")
         await run_cli(admin, "clone", "game", tmp_path)
         await lose_only_content(cluster)
+        refusal = await run_cli(admin, "rm", "lost", cwd=tmp_path, expected_status=1)
+        assert "save -m TEXT lost" in refusal["message"]
+        assert (tmp_path / "lost").read_bytes() == b"content"
+        await run_cli(admin, "save", "-m", "Repair", "lost", cwd=tmp_path)
+        await admin.check_version(version)
         await run_cli(admin, "rm", "lost", cwd=tmp_path)
-    assert b"content" in [path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()]
+
+
+@pytest.mark.parametrize("options", [(), ("--exact",), ("--change", "1")])
+async def test_sync_keeps_the_last_copy_of_a_lost_content(tmp_path, options):
+    async with open_dev(sites=2) as cluster:
+        admin = cluster.nodes[0].client
+        empty = await admin.save_file("game/lost", b"")
+        version = await admin.save_file("game/lost", b"content", [empty])
+        await run_cli(admin, "clone", "game", tmp_path)
+        await lose_only_content(cluster)
+        await admin.save_file("game/lost", b"successor", [version])
+        report = await run_cli(admin, "sync", *options, cwd=tmp_path)
+        (copy,) = list_copies(tmp_path / ".deltastore" / "removed")
+        assert copy.name == "lost" and "may be the last copy" in str(report)
+
+
+async def test_every_node_reports_a_loss_in_its_polls():
+    async with open_dev(sites=2, nodes=3) as cluster:
+
+        async def list_flags():
+            polls = [send_json(n.client, "POST", "/v1/poll", prefix="game/") for n in cluster.nodes]
+            return [(await poll).get_json()["losses"]["has_lost_contents"] for poll in polls]
+
+        await cluster.nodes[0].client.save_file("game/lost", b"content")
+        assert await list_flags() == [False] * 6
+        await erase_contents(cluster)
+        (await cluster.nodes[0].client.read_file("game/lost")).check_error(410, "content_lost")
+        assert await list_flags() == [True] * 6

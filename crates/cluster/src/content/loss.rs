@@ -1,13 +1,16 @@
 //! Deciding that a content is lost: every node of every site that is not marked lost says that it
 //! has no copy. The decision is not stored, since a save of the same bytes or a returning disk ends it.
+//! The node that decides it tells all others, so that workspaces learn of it from any poll.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::api::DiskState;
 use deltastore_model::{Error, ErrorCode};
 use deltastore_store::ContentStore;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::name::{ContentId, ContentName};
 use super::read::ContentReader;
@@ -15,6 +18,8 @@ use crate::rpc::{Failure, Outcome, Request, View};
 
 /// The contents of one request.
 const CHECKED_COUNT_MAX: usize = 1024;
+/// How long an `AnnounceLoss` holds. The owners of a lost content repeat it every few seconds.
+const ANNOUNCEMENT_VALIDITY: Duration = Duration::from_secs(60);
 
 /// Returns those of the contents of which the receiver has no copy that is intact or may be repaired.
 /// It fails while a disk is out of service, which may have one.
@@ -47,6 +52,21 @@ impl Request for SelectAbsent {
     }
 }
 
+/// Tells the receiver that some content is lost.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AnnounceLoss;
+
+impl Request for AnnounceLoss {
+    type Handler = ContentReader;
+    type Reply = ();
+    const IS_EPOCH_NEUTRAL: bool = true;
+
+    async fn serve(self, reader: &Arc<ContentReader>, _: &Arc<View>) -> Outcome<()> {
+        *reader.loss_time.lock() = Some(Instant::now());
+        Ok(())
+    }
+}
+
 pub(super) fn create_loss_error(name: ContentName) -> Error {
     ErrorCode::ContentLost.with_message(format!(
         "the content hash={} is lost at every site; use another version, or save these bytes again \
@@ -64,6 +84,19 @@ impl ContentReader {
             && !self.rpc.history.is_abandoned()
             && disks.iter().all(|disk| matches!(disk.state, DiskState::Online | DiskState::Full));
         if is_complete { Ok(()) } else { Err(Failure::NotReady) }
+    }
+
+    /// Returns whether any node has recently found a lost content.
+    pub(crate) fn has_lost_contents(&self) -> bool {
+        self.loss_time.lock().is_some_and(|time| time.elapsed() < ANNOUNCEMENT_VALIDITY)
+    }
+
+    /// Makes `has_lost_contents` true at every node that answers.
+    pub(crate) async fn announce_loss(&self) {
+        let view = &self.rpc.get_view();
+        let peers = view.get_all_peers();
+        join_all(peers.iter().map(|peer| self.rpc.call_unless_silent(view, peer, AnnounceLoss)))
+            .await;
     }
 
     /// Returns those of `ids` that are lost. Fails unless every node has answered.

@@ -30,7 +30,7 @@ pub(crate) use fallback::Fallback;
 pub(crate) use fetch::{FetchOptions, Fetcher};
 pub(crate) use foreign_slots::ForeignSlots;
 pub(crate) use holder::{AcknowledgementStart, BaseUse, ConfirmContents, Holder, PreloadBase};
-pub(crate) use loss::SelectAbsent;
+pub(crate) use loss::{AnnounceLoss, SelectAbsent};
 pub(crate) use name::{BULK_BYTES_MIN, ContentId, ContentName, INTERACTIVE_SAVE_BYTES_MAX};
 pub(crate) use parts::HashPart;
 pub(crate) use payload::{Payload, PayloadLease, Payloads, ReadPayload, ReleasePayload, Transfer};

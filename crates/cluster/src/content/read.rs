@@ -72,6 +72,9 @@ pub(crate) struct ContentReader {
     /// Lets every node serve a popular content, after one transfer from its holder.
     #[new(value = "store.get_cache().create_scope()")]
     pub(super) cache: ContentCache,
+    /// When the last `AnnounceLoss` arrived.
+    #[new(default)]
+    pub(super) loss_time: parking_lot::Mutex<Option<Instant>>,
     pub(super) executor: Arc<Executor>,
     pub(super) rpc: Arc<Rpc>,
     pub(super) store: Arc<ContentDisks>,
@@ -210,6 +213,7 @@ impl ContentReader {
                     .await
                     .is_ok_and(|ids| ids.len() == 1)
             {
+                Box::pin(self.announce_loss()).await;
                 return Err(create_loss_error(name).into());
             }
             outcome

@@ -17,9 +17,9 @@ use crate::catalog::{
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
 use crate::content::{
-    CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature, HashPart,
-    PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload, SelectAbsent,
-    SelectHeldKeys,
+    AnnounceLoss, CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature,
+    HashPart, PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
+    SelectAbsent, SelectHeldKeys,
 };
 use crate::depot_log::{
     CheckBranch, ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches,
@@ -122,6 +122,7 @@ define_request_kinds! {
     145 => SelectAbsent at content_reader,
     146 => IsRebuilding at follower,
     147 => SelectHeldKeys at exporter,
+    148 => AnnounceLoss at content_reader,
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
     52 => MeasureLoad at membership,

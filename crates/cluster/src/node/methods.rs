@@ -26,6 +26,11 @@ impl Node {
         self.rpc.get_view().layout.clone()
     }
 
+    /// Returns whether any node has recently found a content that no site has.
+    pub fn has_lost_contents(&self) -> bool {
+        self.content_reader.has_lost_contents()
+    }
+
     /// Returns the nodes of this site that clients should avoid, because they do not answer this node.
     pub fn list_silent_nodes(&self) -> Vec<Name> {
         self.rpc.get_view().list_silent_nodes()

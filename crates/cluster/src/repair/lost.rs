@@ -101,6 +101,9 @@ impl Worker for LossWorker {
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let outcome = self.update_paths().await;
+        if self.paths.values().any(|paths| !paths.is_empty()) {
+            self.content_reader.announce_loss().await;
+        }
         let paths = self.paths.values().flatten().map(|path| (path.as_str(), path));
         let paths = BTreeMap::from_iter(paths);
         *self.lost.0.lock() = LossSummary {

@@ -48,6 +48,15 @@ pub enum Continuity {
     Unknown,
 }
 
+/// Why a working file may be the last copy of the content of a stored version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Losses {
+    /// The cluster was restored from a backup that lacked records or contents.
+    pub is_partially_restored: bool,
+    /// Within the last minute, a node has found a content, of any depot, that no site has.
+    pub has_lost_contents: bool,
+}
+
 /// The reply of `POST /v1/poll`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PollReply {
@@ -64,4 +73,6 @@ pub struct PollReply {
     pub feeds: Vec<Option<FeedReply>>,
     /// The head of each of `paths`, if it has one and is readable. Null means that it has several.
     pub heads: Vec<Option<Vec<VersionDocument>>>,
+    #[serde(default)]
+    pub losses: Losses,
 }

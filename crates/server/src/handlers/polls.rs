@@ -131,6 +131,15 @@ async fn read_heads(call: &Call, path: &str) -> Result<Option<Vec<VersionDocumen
     Ok((ids.len() <= 1).then(|| heads.collect()))
 }
 
+fn describe_losses(call: &Call) -> Losses {
+    let node = &call.service.node;
+    let completion = node.get_layout().restores.last().and_then(|restore| restore.completion);
+    Losses {
+        is_partially_restored: completion.is_some_and(|completion| completion.is_partial),
+        has_lost_contents: node.has_lost_contents(),
+    }
+}
+
 pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     let request: PollRequest = call.read_json(BATCH_JSON_BYTES_MAX).await?;
     check_batch_size(request.unnumbered.len())?;
@@ -181,7 +190,8 @@ async fn read_depot(
         numbered.extend(timeout(LOG_TIMEOUT, select).await.into_iter().flatten().flatten());
     }
     let identity = call.principal.describe_identity(&deltastore_model::fold_path(&request.prefix));
-    let reply = PollReply { identity, continuity, position, numbered, feeds, heads: Vec::new() };
+    let (heads, losses) = (Vec::new(), describe_losses(call));
+    let reply = PollReply { identity, continuity, position, numbered, feeds, heads, losses };
     Ok((reply, feed_bytes))
 }
 

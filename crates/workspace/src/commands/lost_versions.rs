@@ -11,7 +11,7 @@ use std::collections::HashSet;
 
 use deltastore_client::Result;
 use deltastore_model::api::{Continuity, PollRequest};
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 
 use crate::commands::sync::verify::{commit_losses, find_lost_files};
 use crate::plan::history::names_base;
@@ -43,24 +43,16 @@ pub fn probe_history<'a>(
     depot: &'a Depot<'a>,
 ) -> Result<impl Future<Output = HistoryProbe> + use<'a>> {
     let sentinels = state.get_or_default(setting::SENTINELS)?;
-    let check_log = state.get_numbering()?.position.map(|position| async move {
-        let request = PollRequest {
-            prefix: depot.prefix.as_str().into(),
-            position: Some(position),
-            keeps_position: true,
-            ..Default::default()
-        };
-        let polled = limit_wait(depot.cluster.poll_depot(&request)).await;
-        polled.is_ok_and(|polled| polled.continuity == Continuity::Broken)
-    });
+    let position = state.get_numbering()?.position;
+    let request = PollRequest { keeps_position: true, ..depot.create_poll(position) };
     Ok(async move {
         let lookups = sentinels
             .iter()
             .map(|Sentinel { key, id, .. }| depot.look_up_version(key, *id, SHORT_LOOKUP_TIMEOUT));
-        let (is_log_broken, results) =
-            futures::join!(OptionFuture::from(check_log), join_all(lookups));
-        let mut probe =
-            HistoryProbe { is_log_broken: is_log_broken == Some(true), ..Default::default() };
+        let (polled, results) =
+            futures::join!(limit_wait(depot.send_poll(&request)), join_all(lookups));
+        let is_log_broken = polled.is_ok_and(|polled| polled.continuity == Continuity::Broken);
+        let mut probe = HistoryProbe { is_log_broken, ..Default::default() };
         for (sentinel, is_stored) in sentinels.into_iter().zip(results) {
             match is_stored {
                 Ok(true) => probe.stored_sentinels.push(sentinel),

@@ -213,8 +213,7 @@ async fn save_selection(
     recover_locks(workspace, depot).await?;
     settle_pending_save(workspace, depot, selection, (&options.message, options.is_forced), report)
         .await?;
-    mark_named_contents(workspace, depot, selection).await?;
-    let mut rights = None;
+    let (mut rights, mut has_marked_contents) = (None, false);
     loop {
         let unsaved =
             select_unsaved_files(workspace, depot, selection, &mut rights, options, report).await?;
@@ -258,6 +257,10 @@ async fn save_selection(
                 false => find_lost_versions(workspace, depot, &probe.history, warnings).await?,
             };
             if has_lost_versions {
+                continue;
+            }
+            if !has_marked_contents && mark_named_contents(workspace, depot, selection).await? {
+                has_marked_contents = true;
                 continue;
             }
             if report.changes.len() > change_count {

@@ -188,14 +188,6 @@ impl Cluster for Connection<'_> {
         self.client.compare_directories(from, to, compares_ids).await
     }
 
-    async fn get_tree_files(&self, tree: &Tree, paths: &[FilePath]) -> Result<Vec<ListedFile>> {
-        self.client.get_tree_files(tree, paths).await
-    }
-
-    async fn is_partially_restored(&self) -> Result<bool> {
-        self.client.is_partially_restored().await
-    }
-
     async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool> {
         self.client.is_content_lost(path, id).await
     }

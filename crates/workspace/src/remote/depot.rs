@@ -1,16 +1,16 @@
 //! The files of the cluster below one prefix, by key.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, HashMap};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use deltastore_client::{
-    Error, Result, TEXT_BYTES_MAX, Version, VersionReference, ignore_error, is_text,
+    DepotPosition, DepotState, Error, Result, TEXT_BYTES_MAX, Version, VersionReference,
+    ignore_error, is_text,
 };
-use deltastore_model::api::PatternsQuery;
+use deltastore_model::api::{Losses, PatternsQuery, PollRequest};
 use deltastore_model::{ChangeId, ContentHash, ErrorCode, FilePath, VersionId, fold_path};
-use tokio::sync::OnceCell;
 
 use crate::names::{IGNORE_FILE, LOCKABLE_FILE};
 use crate::paths::{list_directories, spell_key, split_path};
@@ -48,17 +48,22 @@ pub struct Depot<'a> {
     pub(crate) cluster: &'a dyn Cluster,
     pub(crate) prefix: Prefix,
     pub(crate) copies_by_change: RefCell<HashMap<ChangeId, Rc<Copies>>>,
-    pub(crate) is_partially_restored: OnceCell<bool>,
+    /// Those of the last poll.
+    pub(crate) losses: Cell<Option<Losses>>,
 }
 
 impl<'a> Depot<'a> {
     pub(crate) fn new(cluster: &'a dyn Cluster, prefix: Prefix) -> Self {
-        Self {
-            cluster,
-            prefix,
-            copies_by_change: RefCell::default(),
-            is_partially_restored: OnceCell::new(),
-        }
+        Self { cluster, prefix, copies_by_change: RefCell::default(), losses: Cell::default() }
+    }
+
+    pub(crate) fn create_poll(&self, position: Option<DepotPosition>) -> PollRequest {
+        PollRequest { prefix: self.prefix.as_str().into(), position, ..Default::default() }
+    }
+
+    pub(crate) async fn send_poll(&self, request: &PollRequest) -> Result<DepotState> {
+        let reply = self.cluster.poll_depot(request).await;
+        reply.inspect(|reply| self.losses.set(Some(reply.losses)))
     }
 
     pub(crate) async fn fetch_rights(&self) -> Result<Rights> {

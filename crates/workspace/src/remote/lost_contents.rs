@@ -1,6 +1,7 @@
-//! Questions about the versions that a damaged backup has restored without their contents.
+//! Questions about the versions whose contents no site has, after disk faults or a damaged backup.
 
 use deltastore_client::{Error, Result, ignore_error};
+use deltastore_model::api::{Losses, PollRequest};
 use deltastore_model::{ErrorCode, FilePath, VersionId};
 
 use crate::paths::quote_argument;
@@ -8,10 +9,18 @@ use crate::remote::depot::Depot;
 use crate::state::file::{FileState, Source};
 
 impl Depot<'_> {
-    /// Returns whether a version can lack its content. It sends one request for a command.
+    /// It sends a request only if the command has not polled yet.
+    pub(crate) async fn fetch_losses(&self) -> Result<Losses> {
+        let request = PollRequest { keeps_position: true, ..self.create_poll(None) };
+        match self.losses.get() {
+            Some(losses) => Ok(losses),
+            None => Ok(self.send_poll(&request).await?.losses),
+        }
+    }
+
+    /// Returns whether a version can lack its content.
     pub(crate) async fn may_lack_contents(&self) -> Result<bool> {
-        let fetch = || self.cluster.is_partially_restored();
-        self.is_partially_restored.get_or_try_init(fetch).await.copied()
+        Ok(self.fetch_losses().await? != Losses::default())
     }
 
     /// Returns whether the cluster has the version `id` of `path`, but not its content.

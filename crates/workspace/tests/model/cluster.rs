@@ -379,6 +379,7 @@ impl Cluster for MemoryCluster<'_> {
             numbered: numbered.map(|versions| versions[0].change).collect(),
             feeds: request.feeds.iter().map(read_feed).collect(),
             heads: Vec::new(),
+            losses: Default::default(),
         })
     }
 
@@ -605,14 +606,6 @@ impl Cluster for MemoryCluster<'_> {
         _: bool,
     ) -> Result<Vec<FileDifference<Version>>> {
         unreachable!("the model has no branches")
-    }
-
-    async fn get_tree_files(&self, _: &Tree, _: &[FilePath]) -> Result<Vec<ListedFile>> {
-        unreachable!("the model has no branches")
-    }
-
-    async fn is_partially_restored(&self) -> Result<bool> {
-        Ok(false)
     }
 
     async fn is_content_lost(&self, _: &FilePath, _: VersionId) -> Result<bool> {

@@ -1,10 +1,10 @@
-//! Making unsaved work of the working files whose versions were restored without their contents.
+//! Making unsaved work of the working files whose versions have lost their contents.
 
 use deltastore_client::Result;
 
 use crate::commands::executor::commit_files;
 use crate::remote::depot::Depot;
-use crate::remote::{limit_wait, map_concurrently};
+use crate::remote::map_concurrently;
 use crate::selection::Selection;
 use crate::state::file::FileState;
 use crate::workspace::Workspace;
@@ -33,17 +33,16 @@ pub async fn mark_lost_contents(
     Ok(paths)
 }
 
-/// Like `mark_lost_contents`, for the files at or below the paths that the user gave. A whole workspace
-/// would take too many requests.
+/// Like `mark_lost_contents`, for the files at or below the paths that the user gave, if a poll of this
+/// command has reported losses. A whole workspace would take too many requests. Returns whether it marked any.
 pub async fn mark_named_contents(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
-) -> Result<()> {
-    // The other requests of the command report a cluster that does not answer.
-    if selection.is_all() || !limit_wait(depot.may_lack_contents()).await.unwrap_or(false) {
-        return Ok(());
+) -> Result<bool> {
+    if selection.is_all() || depot.losses.get().unwrap_or_default() == Default::default() {
+        return Ok(false);
     }
     let files = workspace.state.list_files(selection, |summary| summary.is_tracked)?;
-    mark_lost_contents(workspace, depot, files).await.map(drop)
+    Ok(!mark_lost_contents(workspace, depot, files).await?.is_empty())
 }

@@ -26,7 +26,7 @@ pub async fn select_predecessors(state: &State, depot: &Depot<'_>) -> Result<Vec
         (PollRequest { prefix, unnumbered, ..Default::default() }, Vec::new());
     let wait_for_numbers = async {
         while poll.unnumbered.len() > CHANGE_PREDECESSOR_COUNT_MAX {
-            let numbered = HashSet::<_>::from_iter(depot.cluster.poll_depot(&poll).await?.numbered);
+            let numbered = HashSet::<_>::from_iter(depot.send_poll(&poll).await?.numbered);
             ids.extend(poll.unnumbered.extract_if(.., |id| numbered.contains(id)));
             if numbered.is_empty() {
                 tokio::time::sleep(POLL_INTERVAL).await;

@@ -12,7 +12,7 @@ use deltastore_client::{
     ChangeSelector, DepotPosition, IncompleteTree, Result, Tree, TreeSelector, Version,
     ignore_error,
 };
-use deltastore_model::api::{Continuity, PollRequest};
+use deltastore_model::api::Continuity;
 use deltastore_model::{ErrorCode, FilePath};
 use futures::TryStreamExt;
 use jiff::Timestamp;
@@ -189,7 +189,7 @@ async fn read_tree(
 /// Returns `baseline`, unless a restore has kept the log without all of its versions.
 async fn check_restores(depot: &Depot<'_>, baseline: Option<Baseline>) -> Option<Baseline> {
     let baseline = baseline.filter(|baseline| baseline.number.is_some())?;
-    matches!(limit_wait(depot.may_lack_contents()).await, Ok(false)).then_some(baseline)
+    (!limit_wait(depot.fetch_losses()).await.ok()?.is_partially_restored).then_some(baseline)
 }
 
 /// What a target needs besides the poll, and can fetch at the same time.
@@ -212,10 +212,6 @@ async fn resolve_target<'a>(depot: &Depot<'_>, target: &'a SyncTarget) -> Result
         }
         SyncTarget::Time(time) => Resolved::Position(cluster.get_position_at(prefix, *time).await?),
     })
-}
-
-fn create_poll(depot: &Depot<'_>, position: Option<DepotPosition>) -> PollRequest {
-    PollRequest { prefix: depot.prefix.as_str().into(), position, ..Default::default() }
 }
 
 /// Like `open_target`, with the whole listing in `Target::heads`.
@@ -241,14 +237,14 @@ pub async fn open_target(
     let TargetRequest { selection, included, target, needs_all_files } = *request;
     let mut known = state.get_numbering()?;
     let baseline = if needs_all_files { None } else { Baseline::read(state, selection)? };
-    let mut poll = create_poll(depot, known.position.clone());
+    let mut poll = depot.create_poll(known.position.clone());
     poll.paths = depot.list_inherited_paths(included);
     if *target == SyncTarget::Heads {
         poll.unnumbered = known.unnumbered.clone();
         baseline.iter().for_each(|baseline| add_feed(&mut poll, depot, request, baseline));
     }
     let (mut polled, resolved) =
-        futures::try_join!(depot.cluster.poll_depot(&poll), resolve_target(depot, target))?;
+        futures::try_join!(depot.send_poll(&poll), resolve_target(depot, target))?;
     let mut inherited_heads = std::mem::take(&mut polled.heads);
     let Rights { readable, reads_depot, .. } = Rights::new(&depot.prefix, polled.identity.clone());
     let is_restored = polled.continuity == Continuity::Broken;
@@ -302,7 +298,7 @@ pub async fn open_numbered_tree(
     number: Option<u64>,
 ) -> Result<Target> {
     let (known, selection) = (state.get_numbering()?, &Selection::select_all());
-    let polled = depot.cluster.poll_depot(&create_poll(depot, known.position.clone())).await?;
+    let polled = depot.send_poll(&depot.create_poll(known.position.clone())).await?;
     let readable = Rights::new(&depot.prefix, polled.identity).readable;
     let scope = &Scope { selection, included: &state.get_included()?, readable: &readable };
     let baseline = Baseline::read(state, selection)?;

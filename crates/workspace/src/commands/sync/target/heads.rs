@@ -6,7 +6,7 @@ use deltastore_client::{DepotPosition, DepotState, Result, TreeSelector};
 use deltastore_model::ChangeId;
 use deltastore_model::api::{BATCH_ENTRY_COUNT_MAX, FeedPosition, PollRequest};
 
-use super::{Baseline, Scope, Target, TargetRequest, check_restores, create_poll, read_tree};
+use super::{Baseline, Scope, Target, TargetRequest, check_restores, read_tree};
 use crate::paths::find_common_prefix;
 use crate::remote::depot::Depot;
 use crate::state::State;
@@ -121,12 +121,10 @@ async fn open_heads(
     // After a failure, the changes count as later ones.
     let find_numbered = async {
         let unnumbered = Vec::from_iter(changes.keys().chain(&known.unnumbered).copied());
-        let poll = create_poll(depot, position.clone());
+        let poll = depot.create_poll(position.clone());
         let poll = PollRequest { keeps_position: true, unnumbered, ..poll };
         match last.is_some() && !poll.unnumbered.is_empty() {
-            true => {
-                depot.cluster.poll_depot(&poll).await.map_or(Vec::new(), |reply| reply.numbered)
-            }
+            true => depot.send_poll(&poll).await.map_or(Vec::new(), |reply| reply.numbered),
             false => Vec::new(),
         }
     };
