@@ -169,3 +169,31 @@ def test_marked_merge_of_the_release_can_be_decided(release, current, tmp_path):
     conflict_count = int(RELEASE_VERSION == "0.3.0")
     report = current.run_command("save", "-m", "merge", cwd="bob", status=3 * conflict_count)
     assert len(report["conflicts"]) == conflict_count
+
+
+def test_first_sync_records_the_file_ids_that_the_release_lacked(release, current, tmp_path):
+    names = ("synced", "outdated", "moved")
+    release.run_command("clone", "game", "ann")
+    for revision in range(3):
+        for name in names:
+            (tmp_path / "ann" / name).write_text(f"{name} {revision}")
+        release.run_command("save", "-m", "edit", cwd="ann")
+    release.run_command("clone", "game", "bob")
+    release.run_command("mv", "moved", "new", cwd="bob")
+    for user in ("ann", "bob"):
+        (tmp_path / user / "outdated").write_text(user)
+    release.run_command("save", "-m", "edit", cwd="ann")
+    release.kill_nodes()
+    current.start_nodes()
+    logs = [current.run_command("log", name, cwd="ann")["versions"] for name in names]
+
+    def list_recorded_ids():
+        directory = tmp_path / "bob/.deltastore"
+        paths = [directory / "state", *directory.glob("pages-*")]
+        state = b"".join(path.read_bytes() for path in paths)
+        return [bytes.fromhex(versions[0]["file_id"]) in state for versions in logs]
+
+    current.run_command("status", cwd="bob")
+    assert list_recorded_ids() == [False] * 3
+    current.run_command("sync", cwd="bob", status=3)
+    assert list_recorded_ids() == [True] * 3

@@ -5,6 +5,7 @@ pub(crate) mod branch_merge;
 pub(crate) mod diff;
 pub(crate) mod edit;
 pub(crate) mod executor;
+mod file_ids;
 pub(crate) mod held_locks;
 pub(crate) mod lock;
 pub(crate) mod lock_holder;

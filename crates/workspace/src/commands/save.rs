@@ -499,7 +499,7 @@ async fn save_unsaved(
         return Ok(());
     }
     let colliding_keys = predict_collisions(&workspace.state, &unsaved, heads)?;
-    let mut changes = plan_changes(&workspace.prefix, unsaved)?;
+    let mut changes = plan_changes(&workspace.prefix, &workspace.state, unsaved)?;
     changes
         .extend(merge.as_ref().filter(|_| changes.is_empty()).map(|m| vec![create_placeholder(m)]));
     if let Some(user) = user.filter(|_| changes.len() > 1 && !options.is_forced) {

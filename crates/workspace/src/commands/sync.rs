@@ -14,6 +14,7 @@ use std::mem::take;
 use deltastore_client::{Error, Result};
 
 use crate::commands::executor::apply_plan;
+use crate::commands::file_ids::fetch_missing_file_ids;
 use crate::commands::held_locks::{prefetch_locks, recover_locks, settle_listed_locks};
 use crate::commands::lost_versions::retained_files::settle_retained_files;
 use crate::commands::observe::find_unsaved_renames;
@@ -88,6 +89,10 @@ pub async fn sync_files(
     let (listing, report) =
         futures::join!(listing, update_files(workspace, depot, selection, options));
     let mut report = report?;
+    if selection.is_all() {
+        // Without ids, commands read histories instead.
+        let _ = fetch_missing_file_ids(&mut workspace.state, depot).await;
+    }
     report.late_writes = workspace.files.find_late_writes();
     if options.is_exact {
         discard_late_writes(workspace, selection, &mut report);

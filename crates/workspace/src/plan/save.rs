@@ -11,7 +11,7 @@ use deltastore_model::{CopySource, ErrorCode, fold_path};
 
 use crate::names::is_marker;
 use crate::plan::WorkingFile;
-use crate::plan::origins::{Role, assign_renames, choose_origin};
+use crate::plan::origins::{assign_renames, choose_origin, list_roles};
 use crate::prefix::Prefix;
 use crate::remote::rights::Rights;
 use crate::report::{Failure, SaveReport};
@@ -145,12 +145,13 @@ pub fn plan_entry(prefix: &Prefix, unsaved: WorkingFile) -> Result<PendingEntry>
 /// all edits and deletions are in the last.
 pub fn plan_changes(
     prefix: &Prefix,
+    state: &State,
     mut unsaved: Vec<WorkingFile>,
 ) -> Result<Vec<Vec<PendingEntry>>> {
     // A rename belongs with its deletion, as far as the last change has room.
     unsaved.sort_by_key(|unsaved| (!unsaved.is_new(), unsaved.file.source.is_some()));
     let new_count = unsaved.partition_point(WorkingFile::is_new);
-    let roles = Vec::from_iter(unsaved.iter().map(Role::new));
+    let roles = list_roles(prefix, state, &unsaved)?;
     let entries = unsaved.into_iter().map(|unsaved| plan_entry(prefix, unsaved));
     let mut entries = entries.collect::<Result<Vec<_>>>()?;
     let count_path_bytes = |entry: &PendingEntry| {

@@ -52,7 +52,7 @@ pub struct Base {
     pub storage_key: StorageKey,
     /// `None` for a deletion.
     pub value: Option<FileValue>,
-    /// `None` if the version came from a tag or from a state of 0.3.1. Commands then read the history.
+    /// `None` while the state has `setting::LACKS_FILE_IDS`, or if the cluster could not supply it.
     pub file_id: Option<FileId>,
 }
 

@@ -66,6 +66,7 @@ pub fn convert_state(old: &State) -> Result<Update> {
     migration.convert_pending_save()?;
     migration.convert_pending_writes()?;
     migration.convert_files()?;
+    migration.update.put_setting(setting::LACKS_FILE_IDS, &true);
     Ok(migration.update)
 }
 

@@ -43,6 +43,8 @@ pub const WORKSPACE_ID: Setting<String> = Setting::new("\0workspace_id");
 pub const LOCK_HOLDER: Setting<LockHolder> = Setting::new("\0lock_holder");
 /// Present until `identify_holder` has run, if the state had locks but no `ROOT`.
 pub const HAS_UNKNOWN_HOLDER: Setting<bool> = Setting::new("\0has_unknown_holder");
+/// Present in a state of 0.3.1 or earlier, until `fetch_missing_file_ids` has run.
+pub const LACKS_FILE_IDS: Setting<bool> = Setting::new("\0lacks_file_ids");
 pub const ALIASES: Setting<Aliases> = Setting::new("\0aliases");
 pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
     Setting::new("\0obsolete_directories");

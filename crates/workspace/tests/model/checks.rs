@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{Lock, Version};
+use deltastore_model::ContentHash;
 use deltastore_model::api::TagEntry;
-use deltastore_model::{ContentHash, Origin};
 use deltastore_workspace::commands::{self, StalePolicy, SyncOptions, SyncTarget};
 use deltastore_workspace::{
     Conflict, DIRECTORY_MARKER, Depot, LockReport, SaveReport, Selection, StatusReport, SyncReport,
@@ -276,28 +276,17 @@ impl Model {
         assert_eq!(actual, expected);
     }
 
-    /// No rename, merge or interruption gives a file a second id. The exception is the rename of a version
-    /// that an earlier change has moved or merged already, which may have to be stored as a copy.
+    /// No rename, merge or interruption gives a file a second id.
     pub fn check_file_ids(&self) {
-        let (store, mut ended_ids) = (self.store.borrow(), BTreeSet::new());
+        let store = self.store.borrow();
         let mut identities = BTreeMap::new();
         for Version { path, file_id, .. } in store.changes.iter().flatten().filter(|v| !v.deleted) {
             let identity = IDENTITIES.into_iter().find(|name| path.get_folded().ends_with(name));
             let first = *identities.entry(*file_id).or_insert(identity);
             assert_eq!(identity, first, "path={path:?} has the id of another file");
         }
-        for versions in &store.changes[PREFIXES.len()..] {
-            for Version { path, copied_from, .. } in
-                versions.iter().filter(|v| v.size > 0 && v.file_id == v.id.into())
-            {
-                let is_second_rename =
-                    copied_from.as_ref().is_some_and(|s| ended_ids.contains(&s.id));
-                assert!(is_second_rename, "path={path:?} has a new file id");
-            }
-            let endings = versions
-                .iter()
-                .filter(|v| v.deleted || matches!(v.origin, Some(Origin::Rename | Origin::Merge)));
-            ended_ids.extend(endings.flat_map(|version| version.parents.iter().copied()));
+        for version in store.changes[PREFIXES.len()..].iter().flatten().filter(|v| v.size > 0) {
+            assert_ne!(version.file_id, version.id.into(), "path={:?} has a new id", version.path);
         }
     }
 
