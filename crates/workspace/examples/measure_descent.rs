@@ -4,7 +4,7 @@
 //! file, named in order. Of three consecutive versions, the third is an ordinary edit of the second.
 //! The first and the third also stand for two independent edits of the second, one of them reversed.
 //! With `DIVERGENT=DIR`, the stale edits are real ones instead: `DIR/<file name>/<version>` is another
-//! edit of that version than the next of the history.
+//! edit of that version than the next of the history. `OMITS_RAW=1` always decodes compressed files.
 
 #[path = "../src/descent.rs"]
 #[allow(dead_code)]
@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
-use self::descent::{ChunkedFile, Parameters, compare_files};
+use self::descent::{ChunkedFile, Parameters, compare_files, keeps_raw_change};
 
 /// Returns the triple count, the false alarms with one and with four earlier versions, the exact
 /// reverts, the stale edits, and the misses among those.
@@ -28,11 +28,18 @@ fn measure_history(directory: &Path) -> [usize; 6] {
     let contents: Vec<_> = paths.iter().map(|path| Arc::new(fs::read(path).unwrap())).collect();
     let size = contents.iter().map(|content| content.len()).max().unwrap_or(0) as u64;
     let parameters = Parameters::choose(&paths[paths.len() - 1], size).unwrap();
-    let read_file =
-        |path: &PathBuf| ChunkedFile::read(path, parameters, &std::env::temp_dir()).unwrap();
+    let omits_raw = std::env::var_os("OMITS_RAW").is_some();
+    let read_file = |path: &PathBuf| {
+        let read = |parameters| ChunkedFile::read(path, parameters, &std::env::temp_dir()).unwrap();
+        (read(parameters), parameters.find_raw().filter(|_| !omits_raw).map(read))
+    };
     let files: Vec<_> = paths.iter().map(read_file).collect();
-    let is_stale =
-        |edited: &_, older: &_, newer: &_| compare_files(edited, older, newer).unwrap().is_reversal;
+    type Forms = (ChunkedFile, Option<ChunkedFile>);
+    let is_stale = |edited: &Forms, older: &Forms, newer: &Forms| {
+        let raw = edited.1.as_ref().zip(older.1.as_ref().zip(newer.1.as_ref()));
+        !raw.is_some_and(|(edited, (older, newer))| keeps_raw_change(edited, older, newer))
+            && compare_files(&edited.0, &older.0, &newer.0).unwrap().is_reversal
+    };
     let mut totals = [0; 6];
     for index in 2..files.len() {
         let [first, second, third] = [2, 1, 0].map(|distance| &files[index - distance]);

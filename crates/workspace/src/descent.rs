@@ -42,6 +42,9 @@ const UNDISPUTED_BYTES_MIN: u64 = 200;
 /// A file is unrelated to a version that has at most one in this many of its chunks or pairs of lines.
 const RELATED_SHARE_DIVISOR: u64 = 4;
 
+/// Fewer chunks of compressed bytes may be a header or a directory.
+const RAW_CHUNK_COUNT_MIN: u64 = 32;
+
 struct Evidence {
     runs: Vec<Run>,
     /// The shingle counts of the older, the newer and the edited file.
@@ -98,10 +101,22 @@ pub fn compare_files(
     })
 }
 
+/// The usual case, which needs no shingles: most added chunks are kept, and almost none is restored.
+fn keeps_most_chunks(counts: &ChunkCounts) -> bool {
+    let [kept, only_newer, restored] = [KEPT, NEWER, RESTORED].map(count_combinations(counts));
+    kept > only_newer.max(20 * restored)
+}
+
+/// Returns whether the bytes of compressed files show an edit of `newer`, so that no stream needs decoding.
+/// An edit changes the rest of its stream, so some of the newer version and none of the older suffice.
+pub fn keeps_raw_change(edited: &ChunkedFile, older: &ChunkedFile, newer: &ChunkedFile) -> bool {
+    let counts = count_chunks([older, newer, edited]);
+    let [kept, restored] = [KEPT, RESTORED].map(count_combinations(&counts));
+    keeps_most_chunks(&counts) || (restored == 0 && kept >= RAW_CHUNK_COUNT_MIN)
+}
+
 fn restores_shingles(files: [&ChunkedFile; 3], counts: ChunkCounts) -> io::Result<bool> {
-    // The usual case needs no shingles: most added chunks are kept, and almost none is restored.
-    let [kept, only_newer, restored] = [KEPT, NEWER, RESTORED].map(count_combinations(&counts));
-    if kept > only_newer.max(20 * restored) {
+    if keeps_most_chunks(&counts) {
         return Ok(false);
     }
     let lengths = files.map(ChunkedFile::count_shingles);

@@ -55,7 +55,7 @@ impl WorkspaceCache {
 }
 
 /// Returns `path` if it has `content`.
-async fn find_intact_file(path: PathBuf, content: Content) -> Option<PathBuf> {
+pub async fn find_intact_file(path: PathBuf, content: Content) -> Option<PathBuf> {
     let verify = move || {
         let input = File::open(&path).ok()?;
         let is_intact = input.metadata().ok()?.len() == content.size

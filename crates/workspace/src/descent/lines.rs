@@ -14,7 +14,7 @@ fn hash_line_pairs(text: &[u8]) -> Vec<u64> {
 }
 
 fn count_pairs(lists: &[Vec<u64>; 3]) -> ChunkCounts {
-    let mut counts = ChunkCounts::new();
+    let mut counts = ChunkCounts::default();
     for (index, pairs) in lists.iter().enumerate() {
         pairs.iter().for_each(|&pair| counts.entry(pair).or_default()[index] += 1);
     }

@@ -25,6 +25,7 @@ const SHORT_TEXT_BYTES_MAX: u64 = 1 << 20;
 const PADDING_BYTES: u64 = 7;
 /// A Zstandard file is decompressed to at most this multiple of the nominal size.
 const EXPANSION_MAX: u64 = 32;
+const EXPANSION_MEAN: u64 = 4;
 const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 struct Chunk {
@@ -36,15 +37,32 @@ struct Chunk {
 #[derive(Clone, Copy)]
 pub struct Parameters {
     nominal_size: u64,
-    uses_tokens: bool,
+    form: Form,
+}
+
+/// What is compared of a file.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Bytes,
+    Tokens,
+    /// The output of a Zstandard file, because addresses that differ in every save change most tokens.
+    Decompressed,
 }
 
 impl Parameters {
     /// Chooses the parameters for the versions of the file `path`, of which the largest has `nominal_size`.
     pub fn choose(path: &Path, nominal_size: u64) -> io::Result<Self> {
-        let source = FileSource::new(File::open(path)?)?;
-        let uses_tokens = open_decoder(path)?.is_none() && has_compressed_streams(&source)?;
-        Ok(Self { nominal_size, uses_tokens })
+        let form = match open_decoder(path)? {
+            Some(_) => Form::Decompressed,
+            None if has_compressed_streams(&FileSource::new(File::open(path)?)?)? => Form::Tokens,
+            None => Form::Bytes,
+        };
+        Ok(Self { nominal_size, form })
+    }
+
+    /// Returns the parameters that compare the bytes of the files, if these compare their tokens.
+    pub fn find_raw(self) -> Option<Self> {
+        (self.form == Form::Tokens).then_some(Self { form: Form::Bytes, ..self })
     }
 }
 
@@ -95,20 +113,26 @@ impl ChunkedFile {
     }
 
     pub fn new(content: Arc<dyn ReadAt>, parameters: Parameters) -> io::Result<Self> {
-        let form = parameters.uses_tokens.then(|| TokenForm::scan(content.clone())).transpose()?;
+        let uses_tokens = parameters.form == Form::Tokens;
+        let form = uses_tokens.then(|| TokenForm::scan(content.clone())).transpose()?;
         let file = Self { content, form, chunks: Vec::new() };
-        let mean_bytes = (parameters.nominal_size / CHUNK_COUNT).max(MEAN_CHUNK_BYTES_MIN);
+        let expansion = if parameters.form == Form::Decompressed { EXPANSION_MEAN } else { 1 };
+        let mean_bytes =
+            (expansion * parameters.nominal_size / CHUNK_COUNT).max(MEAN_CHUNK_BYTES_MIN);
         let parts = (0..file.count_shingles().div_ceil(PART_BYTES)).into_par_iter();
-        let parts = parts.map(|index| file.split_part(index * PART_BYTES, mean_bytes));
+        let parts = parts.map_init(Vec::new, |buffer, index| {
+            file.split_part(index * PART_BYTES, mean_bytes, buffer)
+        });
         let chunks = parts.collect::<io::Result<Vec<_>>>()?.into_iter().flatten().collect();
         Ok(Self { chunks, ..file })
     }
 
-    /// Like `new`. A Zstandard file is decompressed into `directory`, because addresses that differ
-    /// in every save change most of its tokens.
+    /// Like `new`. A Zstandard file is decompressed into `directory`.
     pub fn read(path: &Path, parameters: Parameters, directory: &Path) -> io::Result<Self> {
         let mut file = File::open(path)?;
-        if let Some(decoder) = open_decoder(path)? {
+        if parameters.form == Form::Decompressed
+            && let Some(decoder) = open_decoder(path)?
+        {
             let mut output = tempfile::tempfile_in(directory)?;
             if io::copy(&mut decoder.take(EXPANSION_MAX * parameters.nominal_size), &mut output)
                 .is_ok()
@@ -127,21 +151,34 @@ impl ChunkedFile {
         self.get_source().get_length() + PADDING_BYTES
     }
 
-    /// Returns the bytes whose windows are `shingles`.
-    fn read_shingles(&self, shingles: &Range<u64>) -> io::Result<Vec<u8>> {
-        let source = self.get_source();
-        let mut bytes = vec![0; (shingles.end - shingles.start + PADDING_BYTES) as usize];
+    /// Returns the bytes whose windows are `shingles`, as a part of `buffer`.
+    fn read_shingles<'a>(
+        &self,
+        shingles: &Range<u64>,
+        buffer: &'a mut Vec<u8>,
+    ) -> io::Result<&'a [u8]> {
+        let (source, byte_count) =
+            (self.get_source(), shingles.end - shingles.start + PADDING_BYTES);
+        buffer.resize(buffer.len().max(byte_count as usize), 0);
+        let bytes = &mut buffer[..byte_count as usize];
         let start = shingles.start.saturating_sub(PADDING_BYTES);
-        let length = shingles.end.min(source.get_length()) - start;
-        let padding = PADDING_BYTES - (shingles.start - start);
-        source.read_exact_at(&mut bytes[padding as usize..][..length as usize], start)?;
-        Ok(bytes)
+        let (padding, rest) =
+            bytes.split_at_mut((PADDING_BYTES - (shingles.start - start)) as usize);
+        let (content, rest) =
+            rest.split_at_mut((shingles.end.min(source.get_length()) - start) as usize);
+        padding.fill(0);
+        rest.fill(0);
+        source.read_exact_at(content, start).map(|()| &*bytes)
     }
 
-    fn split_part(&self, mut start: u64, mean_bytes: u64) -> io::Result<Vec<Chunk>> {
+    fn split_part(
+        &self,
+        mut start: u64,
+        mean_bytes: u64,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<Vec<Chunk>> {
         let part_end = self.count_shingles().min(start + PART_BYTES);
-        let bytes = self.read_shingles(&(start..part_end))?;
-        let (mut rest, mut chunks) = (&bytes[..], Vec::new());
+        let (mut rest, mut chunks) = (self.read_shingles(&(start..part_end), buffer)?, Vec::new());
         let (threshold, length_min) = (u64::MAX - u64::MAX / mean_bytes, mean_bytes as usize / 4);
         while start < part_end {
             let length_max = (part_end - start).min(8 * mean_bytes) as usize;
@@ -161,26 +198,43 @@ impl ChunkedFile {
         let spans = chunks.chunk_by(|left, right| left.shingles.end == right.shingles.start);
         let numbered =
             spans.zip(0..).flat_map(|(span, number)| span.iter().map(move |c| (*c, number)));
-        let sample_chunk = |(chunk, span_number): (&Chunk, u32)| {
-            let bytes = self.read_shingles(&chunk.shingles)?;
-            // Repetitive data may consist of sampled shingles alone.
-            let count_max = 4 * bytes.len() / (u64::MAX / hash_max) as usize + 8;
-            let hashes = bytes.windows(8).map(hash_shingle).zip(chunk.shingles.clone());
-            let sampled = hashes.filter(|(hash, _)| *hash <= hash_max).take(count_max);
-            Ok(sampled
-                .map(|(hash, offset)| Sample { hash, offset, span_number, files: 0 })
-                .collect())
+        let numbered = Vec::from_iter(numbered);
+        // One read serves the adjacent chunks of a part.
+        let groups = numbered.chunk_by(|(left, left_span), (right, right_span)| {
+            left_span == right_span
+                && left.shingles.start / PART_BYTES == right.shingles.start / PART_BYTES
+        });
+        let sample_group = |buffer: &mut Vec<u8>, group: &[(&Chunk, u32)]| {
+            let range = group[0].0.shingles.start..group[group.len() - 1].0.shingles.end;
+            let (mut rest, mut samples) = (self.read_shingles(&range, buffer)?, Vec::new());
+            for &(Chunk { shingles, .. }, span_number) in group {
+                let length = (shingles.end - shingles.start) as usize;
+                let bytes = &rest[..length + PADDING_BYTES as usize];
+                // Repetitive data may consist of sampled shingles alone.
+                let count_max = 4 * bytes.len() / (u64::MAX / hash_max) as usize + 8;
+                let hashes = bytes.windows(8).map(hash_shingle).zip(shingles.clone());
+                let sampled = hashes.filter(|(hash, _)| *hash <= hash_max).take(count_max);
+                samples.extend(sampled.map(|(hash, offset)| Sample {
+                    hash,
+                    offset,
+                    span_number,
+                    files: 0,
+                }));
+                rest = &rest[length..];
+            }
+            Ok(samples)
         };
-        let samples = Vec::from_iter(numbered).into_par_iter().map(sample_chunk);
+        let samples = Vec::from_iter(groups).into_par_iter().map_init(Vec::new, sample_group);
         Ok(samples.collect::<io::Result<Vec<Vec<_>>>>()?.into_iter().flatten().collect())
     }
 }
 
 /// By hash, how often each of three files has a chunk.
-pub type ChunkCounts = HashMap<u64, [u32; 3]>;
+pub type ChunkCounts = HashMap<u64, [u32; 3], foldhash::fast::RandomState>;
 
 pub fn count_chunks(files: [&ChunkedFile; 3]) -> ChunkCounts {
-    let mut counts = ChunkCounts::with_capacity(files[0].chunks.len());
+    let mut counts =
+        ChunkCounts::with_capacity_and_hasher(files[0].chunks.len(), Default::default());
     for (index, file) in files.iter().enumerate() {
         file.chunks.iter().for_each(|chunk| counts.entry(chunk.hash).or_default()[index] += 1);
     }

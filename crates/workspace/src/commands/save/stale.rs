@@ -11,10 +11,13 @@ use std::{fs, io};
 
 use deltastore_client::{Download, Error, LocalBase, Result, VersionReference};
 use deltastore_model::{VersionId, fold_path};
+use deltastore_scheduler::Phase;
 use deltastore_system::run_blocking;
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
 
-use crate::descent::{ChunkedFile, Parameters, compare_files};
+use crate::descent::{ChunkedFile, Parameters, compare_files, keeps_raw_change};
 use crate::names::STATE_DIRECTORY;
 use crate::plan::WorkingFile;
 use crate::plan::save::list_saved_renames;
@@ -26,6 +29,7 @@ use crate::state::pending::PendingEntry;
 use crate::state::replacements::Replacement;
 use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
+use crate::workspace_cache::find_intact_file;
 
 /// Bounds the memory of the comparisons, and the disk space of the downloaded versions.
 const CONCURRENT_FILE_COUNT: usize = 4;
@@ -140,45 +144,94 @@ async fn find_named_version(
     Ok((current_content != Some(value.content)).then_some((path, base)))
 }
 
-/// Reads the versions of one file.
-struct VersionReader<'a> {
-    depot: &'a Depot<'a>,
-    parameters: Parameters,
-    directory: &'a Path,
-    /// The content cache usually has one of the versions, so all others arrive as deltas.
-    delta_base: Option<LocalBase>,
+/// Returns a checked file with the content of each of `versions`: that of the content cache, or a download in
+/// `directory`. A version that the cluster will never serve has none, and gives no evidence.
+async fn locate_versions(
+    depot: &Depot<'_>,
+    versions: Vec<VersionReference>,
+    directory: &Path,
+) -> Result<Vec<Option<PathBuf>>> {
+    let find_cached = async |version: &VersionReference| {
+        find_intact_file(depot.cluster.find_cached_base(version)?.file, version.content).await
+    };
+    let mut paths = join_all(versions.iter().map(find_cached)).await;
+    for (index, version) in versions.iter().enumerate() {
+        if paths[index].is_some() {
+            continue;
+        }
+        // An equal base is copied without a lookup of the version.
+        let mut others = versions.iter().zip(&paths).filter(|(v, _)| v.content != version.content);
+        let base = others.find_map(|(version, path)| {
+            Some(LocalBase { file: path.clone()?, version: version.clone() })
+        });
+        let output = directory.join(version.id.to_string());
+        let downloads = vec![Download { version: version.clone(), output: output.clone(), base }];
+        let mut results = depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await;
+        paths[index] = match results.remove(0) {
+            Err(error) if error.get_code().is_some() && !error.is_transient() => None,
+            result => result.map(|()| Some(output))?,
+        };
+    }
+    Ok(paths)
 }
 
-impl VersionReader<'_> {
-    async fn read_file(&self, path: PathBuf) -> Result<ChunkedFile> {
-        let (parameters, directory) = (self.parameters, self.directory.to_owned());
-        let read_file = move || {
-            ChunkedFile::read(&path, parameters, &directory).map_err(|e| Error::from_io(&path, e))
-        };
-        run_blocking(read_file).await
+/// The files that decide whether an edit is stale.
+struct ComparedFiles<T> {
+    edited: PathBuf,
+    older: Vec<(PathBuf, T)>,
+    newer: Vec<PathBuf>,
+    /// A merge that a command wrote. An edit may start from it, or from a side of its conflict markers.
+    merge: Option<PathBuf>,
+    /// Whether `newer` has the parent and the written version, and only the user's saved edits lie between.
+    has_saved_edits: bool,
+    /// Whether no program has read the newer content.
+    is_unread: bool,
+    size: u64,
+}
+
+impl<T: Sync> ComparedFiles<T> {
+    /// Returns the edited, the older and the newer files.
+    fn read_files(
+        &self,
+        parameters: Parameters,
+        directory: &Path,
+    ) -> io::Result<(ChunkedFile, Vec<ChunkedFile>, Vec<ChunkedFile>)> {
+        let older_paths = self.older.iter().map(|(path, _)| path);
+        let paths =
+            Vec::from_iter([&self.edited].into_iter().chain(older_paths).chain(&self.newer));
+        let files =
+            paths.into_par_iter().map(|path| ChunkedFile::read(path, parameters, directory));
+        let mut older = files.collect::<io::Result<Vec<_>>>()?;
+        let (mut newer, edited) = (older.split_off(1 + self.older.len()), older.remove(0));
+        let mut texts = Vec::from_iter(self.merge.as_ref().map(fs::read).transpose()?);
+        let sides = texts.first().and_then(|text| split_marked_text(text));
+        texts.extend(sides.into_iter().flat_map(|[_, ours, theirs]| [ours, theirs]));
+        texts.extend((newer.is_empty() && texts.is_empty()).then(Vec::new));
+        for text in texts {
+            newer.push(ChunkedFile::new(Arc::new(text), parameters)?);
+        }
+        Ok((edited, older, newer))
     }
 
-    /// Returns `None` if the cluster will never serve `version`, which then gives no evidence.
-    async fn read_version(&mut self, version: VersionReference) -> Result<Option<ChunkedFile>> {
-        let (file, base) = (self.directory.join(version.id.to_string()), self.delta_base.clone());
-        // An equal base is copied without a lookup of the version.
-        let base = base.filter(|base| base.version.content != version.content);
-        let downloads = vec![Download { version: version.clone(), output: file.clone(), base }];
-        let mut results = self.depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await;
-        let copy = match results.remove(0) {
-            Err(error) if error.get_code().is_some() && !error.is_transient() => return Ok(None),
-            result => result.map(|()| LocalBase { file, version })?,
-        };
-        self.delta_base = Some(copy.clone());
-        self.read_file(copy.file).await.map(Some)
-    }
-
-    /// Reads the merge at `path`, and each side of its conflict markers. An edit may start from any.
-    fn read_merge(&self, path: &Path) -> io::Result<Vec<ChunkedFile>> {
-        let text = fs::read(path)?;
-        let sides =
-            split_marked_text(&text).into_iter().flat_map(|[_, ours, theirs]| [ours, theirs]);
-        sides.chain([text]).map(|text| ChunkedFile::new(Arc::new(text), self.parameters)).collect()
+    fn find_loaded_version(self, directory: &Path) -> io::Result<Option<T>> {
+        let parameters = Parameters::choose(&self.edited, self.size)?;
+        if let Some(raw) = parameters.find_raw().filter(|_| !self.is_unread) {
+            let (edited, older, newer) = self.read_files(raw, directory)?;
+            let is_succeeded =
+                |older| newer.iter().any(|newer| keeps_raw_change(&edited, older, newer));
+            if older.iter().all(is_succeeded) {
+                return Ok(None);
+            }
+        }
+        let (edited, older, newer) = self.read_files(parameters, directory)?;
+        if let ([parent, written], true) = (&newer[..], self.has_saved_edits)
+            && compare_files(&edited, written, parent)?.keeps_all
+        {
+            // No buffer from before the command has the edits that were saved after it.
+            return Ok(None);
+        }
+        let older = older.into_iter().zip(self.older.into_iter().map(|(_, version)| version));
+        choose_older_version(&edited, older.collect(), &newer, self.is_unread)
     }
 }
 
@@ -262,47 +315,24 @@ async fn find_loaded_version(
         .map_err(|error| Error::from_io(directory, error))?;
     let versions = current.iter().chain(candidates.iter().map(|(version, _)| version));
     let size = versions.fold(content.size, |size, version| size.max(version.content.size));
-    let path = workspace.files.get_path(&local.location);
-    let (convert_error, owned_path) = (|error| Error::from_io(&path, error), path.clone());
-    let parameters =
-        run_blocking(move || Parameters::choose(&owned_path, size)).await.map_err(convert_error)?;
-    let mut reader = VersionReader {
-        depot,
-        parameters,
-        directory: directory.path(),
-        delta_base: (candidates.iter().map(|(version, _)| version).chain(&current))
-            .find_map(|version| depot.cluster.find_cached_base(version)),
-    };
-    let (edited, mut older, mut newer) =
-        (reader.read_file(path.clone()).await?, Vec::new(), Vec::new());
-    for (version, loaded) in candidates {
-        older.extend(reader.read_version(version).await?.map(|file| (file, loaded)));
-    }
-    if let Some(path) = written_file.filter(|_| !record.written_content.is_some_and(is_version)) {
-        newer = reader.read_merge(&path).map_err(|error| Error::from_io(&path, error))?;
-    }
-    if current.is_empty() && newer.is_empty() {
-        newer.push(ChunkedFile::new(Arc::new(Vec::new()), parameters).map_err(convert_error)?);
-    }
-    // The parent and the written version, if only the user's saved edits lie between them.
-    let has_saved_edits = record.saved_edit_count > 0 && newer.is_empty() && current.len() == 2;
-    for version in current {
-        newer.extend(reader.read_version(version).await?);
-    }
+    let _phase = Phase::start("stale check", || &working.file.path);
+    let merge = written_file.filter(|_| !record.written_content.is_some_and(is_version));
+    let (versions, loaded): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
+    let mut paths =
+        locate_versions(depot, [&versions[..], &current].concat(), directory.path()).await?;
+    let mut newer = Vec::from_iter(paths.split_off(versions.len()).into_iter().flatten());
+    let older = paths.into_iter().zip(loaded).filter_map(|(path, loaded)| Some((path?, loaded)));
+    let mut older = Vec::from_iter(older);
     // If the parent is purged, the newest readable version is compared with the older ones.
-    if newer.is_empty() && !older.is_empty() {
+    if newer.is_empty() && merge.is_none() && !current.is_empty() && !older.is_empty() {
         newer.push(older.remove(0).0);
     }
-    let choose_version = move || {
-        if let ([parent, written], true) = (&newer[..], has_saved_edits)
-            && compare_files(&edited, written, parent)?.keeps_all
-        {
-            // No buffer from before the command has the edits that were saved after it.
-            return Ok(None);
-        }
-        choose_older_version(&edited, older, &newer, is_unread)
-    };
-    run_blocking(choose_version).await.map_err(convert_error)
+    let has_saved_edits = record.saved_edit_count > 0 && merge.is_none() && current.len() == 2;
+    let path = workspace.files.get_path(&local.location);
+    let edited = path.clone();
+    let files = ComparedFiles { edited, older, newer, merge, has_saved_edits, is_unread, size };
+    let loaded = run_blocking(move || files.find_loaded_version(directory.path())).await;
+    loaded.map_err(|error| Error::from_io(&path, error))
 }
 
 /// Adds to `update` the records of the files whose `entries` are stored.
