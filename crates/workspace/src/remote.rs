@@ -62,10 +62,6 @@ pub trait Cluster {
     async fn get_position(&self, prefix: &str, change: ChangeSelector) -> Result<DepotPosition>;
     async fn get_position_at(&self, prefix: &str, time: Timestamp) -> Result<DepotPosition>;
     async fn get_change(&self, prefix: &str, change: ChangeSelector) -> Result<ChangeDetails>;
-    /// Includes the deleted files.
-    async fn get_tree(&self, prefix: &str, number: u64) -> Result<Vec<ListedFile>>;
-    /// Returns the heads of one file in the tree at `number`.
-    async fn get_heads_at(&self, path: &FilePath, number: u64) -> Result<Vec<Version>>;
     async fn compare_trees(
         &self,
         prefix: &str,
@@ -90,6 +86,7 @@ pub trait Cluster {
         to: &Tree,
         prefix: &str,
     ) -> Result<Vec<ListedFile>>;
+    async fn get_tree_files(&self, tree: &Tree, paths: &[FilePath]) -> Result<Vec<ListedFile>>;
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag>;
 
     async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph>;

@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_client::{Error, Result};
+use deltastore_scheduler::Phase;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +38,7 @@ fn decode_value<'a, T: Deserialize<'a>>(state_path: &Path, bytes: &'a [u8]) -> R
     })
 }
 
-fn encode_value(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::with_capacity(192)).expect("state fields are serializable")
 }
 
@@ -114,7 +115,16 @@ impl State {
         self.commit_with(update, Durability::Deferred)
     }
 
+    /// Starts to make all updates durable, on another thread.
+    pub fn start_sync(&self) -> impl Future<Output = Result<()>> + use<> {
+        let file = self.file.clone();
+        let sync_log = move || file.sync_log().map_err(|e| Error::from_io(file.get_path(), e));
+        deltastore_system::join_task(tokio::task::spawn_blocking(sync_log))
+    }
+
     fn commit_with(&mut self, mut update: Update, durability: Durability) -> Result<()> {
+        let is_synced = durability == Durability::Immediate && !update.0.is_empty();
+        let _phase = is_synced.then(|| Phase::start("state", || update.0.len()));
         self.update_indexes(&mut update)?;
         self.table.commit_batch(update.0, durability).map_err(|error| self.describe_error(error))
     }

@@ -56,7 +56,7 @@ fn a_file_that_changes_between_hashing_and_upload_fails_the_whole_save() {
         ann.write_file("texture", "1");
         let writer = ann.clone();
         let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
-            if line.starts_with("GET /v1/heads/game/scene") {
+            if line.starts_with("GET /v1/list") && line.contains("scene") {
                 writer.write_file("scene", create_content(2, new_size));
             }
             Verdict::Forward

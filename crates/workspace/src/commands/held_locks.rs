@@ -14,7 +14,7 @@ use crate::commands::lock_holder::{
 use crate::plan::constraints::{LockChanges, PathsByKey, check_pinned_locks};
 use crate::plan::history::collect_ancestors;
 use crate::remote::depot::Depot;
-use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
+use crate::remote::{limit_wait, map_concurrently};
 use crate::report::{LockNotices, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{Head, HeadsByKey, has_content, is_conflict};
@@ -116,17 +116,10 @@ pub async fn read_granted_heads(
     files: &PathsByKey,
     number: u64,
 ) -> Result<HeadsByKey> {
-    if files.len() > CONCURRENT_REQUEST_COUNT {
-        return depot
-            .read_tree(
-                Selection::from_iter(files.keys().cloned()).get_common_prefix(),
-                None,
-                number,
-            )
-            .await;
-    }
-    let read_file = async |key: &String| Ok((key.clone(), depot.read_heads_at(key, number).await?));
-    Ok(map_concurrently(files.keys(), read_file).await?.into_iter().collect())
+    let paths = files.keys().map(|key| depot.prefix.get_key_path(key));
+    let heads = depot.read_heads_at(&paths.collect::<Result<Vec<_>>>()?, number).await?;
+    let heads = heads.iter().map(|heads| depot.prefix.convert_versions(heads));
+    Ok(files.keys().cloned().zip(heads).collect())
 }
 
 /// Returns whether a save of `key` would succeed `heads` and every head that was shown.
@@ -181,9 +174,8 @@ async fn lock_current_files(
 
 /// Fails if one of the locked `files` is known to be outdated, as after an `edit` that was killed.
 async fn check_held_files(state: &State, depot: &Depot<'_>, files: &PathsByKey) -> Result<()> {
-    let fetch_heads = async |key: &String| Ok((key.clone(), depot.fetch_heads(key).await?));
-    match limit_wait(map_concurrently(files.keys(), fetch_heads)).await {
-        Ok(heads) => check_current(state, depot, files, &heads.into_iter().collect()).await,
+    match limit_wait(depot.poll_heads(&Vec::from_iter(files.keys().map(String::as_str)))).await {
+        Ok(heads) => check_current(state, depot, files, &heads).await,
         Err(_) => Ok(()),
     }
 }

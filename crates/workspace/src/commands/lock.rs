@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use deltastore_client::{Error, Lock, Result};
+use deltastore_client::{Error, Lock, Result, Tree};
 use deltastore_model::{ErrorCode, fold_path};
+use futures::TryStreamExt;
 
 use crate::commands::edit::set_marks;
 use crate::commands::executor::permissions::update_permissions;
@@ -76,10 +77,11 @@ async fn lock_granted_tree(
         workspace.state.commit_update(update)?;
         let (number, locked_count) =
             (acquire_locks(workspace, depot, files, false).await?, files.len());
-        let read_directory =
-            async |key: &str| depot.read_tree(&join_path(key, ""), None, number).await;
-        let trees = map_concurrently(directories.list_roots(), read_directory).await?;
-        for (key, heads) in trees.into_iter().flatten() {
+        let prefixes = BTreeSet::from_iter(directories.list_roots().map(|key| join_path(key, "")));
+        let tree = Tree::at_number(workspace.prefix.as_str(), number);
+        for (key, heads) in
+            depot.stream_heads(&tree, &Vec::from_iter(prefixes)).try_concat().await?
+        {
             if has_content(&heads) && !is_marker(&key) {
                 files.entry(key).or_insert_with(|| heads[0].path.clone());
             }

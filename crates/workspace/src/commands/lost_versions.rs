@@ -44,14 +44,20 @@ pub fn probe_history<'a>(
 ) -> Result<impl Future<Output = HistoryProbe> + use<'a>> {
     let sentinels = state.get_or_default(setting::SENTINELS)?;
     let position = state.get_numbering()?.position;
-    let request = PollRequest { keeps_position: true, ..depot.create_poll(position) };
+    let get_path = |sentinel: &Sentinel| Ok(depot.prefix.get_key_path(&sentinel.key)?.to_string());
+    let paths = sentinels.iter().map(get_path).collect::<Result<_>>()?;
+    let request = PollRequest { keeps_position: true, paths, ..depot.create_poll(position) };
     Ok(async move {
-        let lookups = sentinels
-            .iter()
-            .map(|Sentinel { key, id, .. }| depot.look_up_version(key, *id, SHORT_LOOKUP_TIMEOUT));
-        let (polled, results) =
-            futures::join!(limit_wait(depot.send_poll(&request)), join_all(lookups));
-        let is_log_broken = polled.is_ok_and(|polled| polled.continuity == Continuity::Broken);
+        let polled = limit_wait(depot.send_poll(&request)).await.ok();
+        let check_sentinel = async |(index, Sentinel { key, id, .. }): (usize, &Sentinel)| {
+            let heads = polled.iter().filter_map(|polled| polled.heads.get(index)?.as_ref());
+            match heads.flatten().any(|head| head.id == *id || head.parents.contains(id)) {
+                true => Ok(true),
+                false => depot.look_up_version(key, *id, SHORT_LOOKUP_TIMEOUT).await,
+            }
+        };
+        let results = join_all(sentinels.iter().enumerate().map(check_sentinel)).await;
+        let is_log_broken = polled.is_some_and(|polled| polled.continuity == Continuity::Broken);
         let mut probe = HistoryProbe { is_log_broken, ..Default::default() };
         for (sentinel, is_stored) in sentinels.into_iter().zip(results) {
             match is_stored {
@@ -103,7 +109,7 @@ async fn check_all_files(
     let (included, readable) =
         (workspace.state.get_included()?, depot.fetch_rights().await?.readable);
     let mut files = workspace.state.list_files(&readable, |_| true)?;
-    let (heads, _) = depot.list_heads(included.intersect(&readable).get_common_prefix()).await?;
+    let heads = depot.list_heads(included.intersect(&readable).get_common_prefix()).await?;
     let is_complete = files.len() == workspace.state.iterate_records("").count();
     files.retain(|(key, file)| {
         file.source.is_some() || !heads.get(key).is_some_and(|heads| names_base(heads, file))

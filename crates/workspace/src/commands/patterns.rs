@@ -85,7 +85,7 @@ pub async fn fetch_initial_patterns(workspace: &mut Workspace, depot: &Depot<'_>
     let mut inherited = inherited?;
     inherited.add_files(hidden?);
     update.put_setting(setting::INHERITED_PATTERNS, &inherited);
-    let (heads, _) = ignore_error(listing, ErrorCode::Forbidden)?.unwrap_or_default();
+    let heads = ignore_error(listing, ErrorCode::Forbidden)?.unwrap_or_default();
     record_unsynced_patterns(workspace, depot, heads.into_keys().collect(), update).await
 }
 
@@ -113,17 +113,20 @@ pub async fn refresh_unsynced_patterns(
 /// Returns the heads of the server `path` in the tree of `pin`. If that is a tag without the file,
 /// they are those at the tag's number.
 async fn fetch_pinned_heads(depot: &Depot<'_>, pin: &Pin, path: &str) -> Result<Vec<Version>> {
-    let (cluster, path) = (depot.cluster, &FilePath::parse(path)?);
-    let tag = match pin {
-        Pin::Change(number) => return cluster.get_heads_at(path, *number).await,
-        Pin::Tag(name) => cluster.get_tag_under(name, path.as_str()).await?,
+    let (cluster, path) = (depot.cluster, FilePath::parse(path)?);
+    let number = match pin {
+        Pin::Change(number) => *number,
+        Pin::Tag(name) => {
+            let tag = cluster.get_tag_under(name, path.as_str()).await?;
+            let mut entries = tag.entries.iter();
+            if let Some(entry) = entries.find(|entry| entry.path.get_folded() == path.get_folded())
+            {
+                return Ok(vec![cluster.get_version(&path, entry.id).await?]);
+            }
+            tag.tag.number.unwrap_or(0)
+        }
     };
-    let entry = tag.entries.iter().find(|entry| entry.path.get_folded() == path.get_folded());
-    match (entry, tag.tag.number) {
-        (Some(entry), _) => Ok(vec![cluster.get_version(path, entry.id).await?]),
-        (None, Some(number)) => cluster.get_heads_at(path, number).await,
-        (None, None) => Ok(Vec::new()),
-    }
+    Ok(depot.read_heads_at(&[path], number).await?.concat())
 }
 
 /// Adds to `update` the ignore files that the tree of `pin` has above `selection`.

@@ -421,7 +421,7 @@ async fn is_resolved(
     options: &ResolveOptions<'_>,
 ) -> Result<bool> {
     let selection = Selection::from_iter([key.into()]);
-    for (key, heads) in depot.list_heads(key).await?.0 {
+    for (key, heads) in depot.list_heads(key).await? {
         let base = workspace.state.find_file(&key, "")?.base;
         let is_result = |head: &Head| Some(head.base) == base && *head.message == *options.message;
         if selection.contains(&key) && heads.iter().any(is_result) {

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use deltastore_client::{Error, Lock, Result, describe_causes};
 use deltastore_model::{ErrorCode, fold_path};
+use deltastore_scheduler::Phase;
 use futures::future::{Either, select};
 
 use crate::commands::branch_merge::pending::{check_pending_merge, create_placeholder};
@@ -347,6 +348,7 @@ fn hash_candidates(
     candidates: Vec<Candidate>,
     report: &mut SaveReport,
 ) -> Result<Vec<WorkingFile>> {
+    let _phase = Phase::start("hash", || candidates.len());
     let (prefix, mut update) = (&workspace.prefix, Update::default());
     let present = candidates.iter().filter(|candidate| candidate.location.is_some());
     let bases = present.filter_map(|Candidate { file, .. }| {

@@ -73,7 +73,9 @@ pub async fn shelve_files(
     let replaced_keys = unsaved.iter().filter(|working| !working.is_new());
     let replaced_keys: HashSet<_> = replaced_keys.map(|w| w.key.clone()).collect();
     let file_count = unsaved.len();
-    let Ok([entries]) = <[_; 1]>::try_from(plan_changes(&workspace.prefix, unsaved)?) else {
+    let Ok([entries]) =
+        <[_; 1]>::try_from(plan_changes(&workspace.prefix, &workspace.state, unsaved)?)
+    else {
         return Err(Error::Workspace(format!(
             "{file_count} files exceed one shelf (at most {CHANGE_ENTRY_COUNT_MAX} files); shelve \
              them in parts with `deltastore shelve PATH...`"

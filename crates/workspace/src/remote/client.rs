@@ -7,15 +7,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
     BaseTrial, BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client,
-    CommitOptions, DeltaCache, DepotPosition, DepotState, Download, Error, FileDifference,
-    FinishDownload, IncompleteTree, ListOptions, ListedFile, Listing, LocalBase, Lock, MergeGraph,
-    Method, Progress, Result, Revision, SaveRequest, SaveSource, SavedVersion, Tag, Tree,
-    TreeSelector, Version, VersionReference,
+    CommitOptions, DeltaCache, DepotPosition, DepotState, Download, FileDifference, FinishDownload,
+    IncompleteTree, ListOptions, ListedFile, Listing, LocalBase, Lock, MergeGraph, Method,
+    Progress, Result, Revision, SaveRequest, SaveSource, SavedVersion, Tag, Tree, TreeSelector,
+    Version, VersionReference,
 };
 use deltastore_delta::FileSource;
 use deltastore_model::api::{
     AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
-    PatternsReply, PollRequest, ReleaseRequest, TreeQuery, TreeReply,
+    PatternsReply, PollRequest, ReleaseRequest,
 };
 use deltastore_model::{FilePath, VersionId};
 use futures::StreamExt;
@@ -108,32 +108,8 @@ impl Cluster for Connection<'_> {
         self.client.get_change(prefix, change).await
     }
 
-    async fn get_tree(&self, prefix: &str, number: u64) -> Result<Vec<ListedFile>> {
-        self.client.get_tree(prefix, number, true).await
-    }
-
-    /// A file is the first of those that have its path as a prefix.
     async fn get_patterns(&self, query: &PatternsQuery) -> Result<PatternsReply> {
         self.client.query_depot("/v1/patterns", &query.prefix, query).await
-    }
-
-    async fn get_heads_at(&self, path: &FilePath, number: u64) -> Result<Vec<Version>> {
-        let prefix = path.to_string();
-        let mut query = TreeQuery { prefix, number, deleted: true, limit: Some(1), cursor: None };
-        loop {
-            let page: TreeReply =
-                self.client.query_depot("/v1/tree", &query.prefix, &query).await?;
-            query.cursor = page.next_cursor;
-            if query.cursor.is_none() || !page.files.is_empty() {
-                let file =
-                    page.files.into_iter().find(|file| file.path.get_folded() == path.get_folded());
-                let heads = file.into_iter().flat_map(|file| file.heads);
-                let versions: Option<_> =
-                    heads.map(|head| page.changes.join_version(head)).collect();
-                let message = || format!("a page lacks a change of path={path:?}");
-                return versions.ok_or_else(|| Error::InvalidReply(message()));
-            }
-        }
     }
 
     async fn compare_trees(
@@ -165,6 +141,10 @@ impl Cluster for Connection<'_> {
         prefix: &str,
     ) -> Result<Vec<ListedFile>> {
         self.client.list_changed_files(from, to, prefix).await
+    }
+
+    async fn get_tree_files(&self, tree: &Tree, paths: &[FilePath]) -> Result<Vec<ListedFile>> {
+        self.client.get_tree_files(tree, paths).await
     }
 
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {

@@ -76,36 +76,27 @@ impl<'a> Depot<'a> {
             .convert_heads(&self.cluster.get_heads(&self.prefix.get_key_path(key)?).await?))
     }
 
-    /// Returns the heads of one file in the tree at `number`.
-    pub(crate) async fn read_heads_at(&self, key: &str, number: u64) -> Result<Vec<Head>> {
-        let heads = self.cluster.get_heads_at(&self.prefix.get_key_path(key)?, number).await?;
-        Ok(self.prefix.convert_versions(&heads))
+    /// Returns the heads of each of `keys`, mostly from one request. An unreadable file has none.
+    pub(crate) async fn poll_heads(&self, keys: &[&str]) -> Result<HeadsByKey> {
+        let paths =
+            Vec::from_iter(keys.iter().map(|key| [self.prefix.as_str(), &spell_key(key)].concat()));
+        let request = PollRequest { keeps_position: true, paths, ..self.create_poll(None) };
+        let polled =
+            if keys.len() > 1 { self.send_poll(&request).await?.heads } else { Vec::new() };
+        let complete_heads = async |(index, key): (usize, &&str)| {
+            let heads = match polled.get(index) {
+                Some(Some(heads)) => Some(self.prefix.convert_heads(heads)),
+                _ => ignore_error(self.fetch_heads(key).await, ErrorCode::Forbidden)?,
+            };
+            Ok((key.to_string(), heads.unwrap_or_default()))
+        };
+        Ok(map_concurrently(keys.iter().enumerate(), complete_heads).await?.into_iter().collect())
     }
 
-    /// Returns the files of the tree at `number` whose keys start with `key_prefix`; with `start`,
-    /// only those that differ from the tree at that number.
-    pub(crate) async fn read_tree(
-        &self,
-        key_prefix: &str,
-        start: Option<u64>,
-        number: u64,
-    ) -> Result<HeadsByKey> {
-        let prefix = self.prefix.join_key(key_prefix);
-        let index_file = |path, heads: Vec<_>| {
-            (self.prefix.get_key(&path), self.prefix.convert_versions(&heads))
-        };
-        let Some(start) = start else {
-            let files = self.cluster.get_tree(&prefix, number).await?;
-            return Ok(files.into_iter().map(|file| index_file(file.path, file.heads)).collect());
-        };
-        let files = self.cluster.compare_trees(&prefix, start, number).await?;
-        Ok(files.into_iter().map(|file| index_file(file.path, file.to)).collect())
-    }
-
-    /// Returns the heads of the files whose keys start with `start`, and the feed cursor.
-    pub(crate) async fn list_heads(&self, start: &str) -> Result<(HeadsByKey, Option<String>)> {
+    /// Returns the heads of the files whose keys start with `start`.
+    pub(crate) async fn list_heads(&self, start: &str) -> Result<HeadsByKey> {
         let listing = self.cluster.list_files(&self.prefix.join_key(start)).await?;
-        Ok((self.prefix.index_heads(&listing.files), listing.feed_cursor))
+        Ok(self.prefix.index_heads(&listing.files))
     }
 
     /// Returns the content of `version`, or `None` if it is not text.

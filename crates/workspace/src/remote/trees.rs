@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltastore_client::{ListedFile, Result, Tree};
+use deltastore_client::{ListedFile, Result, Tree, Version, ignore_error};
+use deltastore_model::{ErrorCode, FilePath};
 use futures::stream::{self, LocalBoxStream};
 use futures::{StreamExt, TryStreamExt};
 
@@ -36,6 +37,38 @@ fn index_files(prefix: &Prefix, is_current: bool, files: &[ListedFile]) -> Heads
 }
 
 impl Depot<'_> {
+    /// Returns the heads of each of `paths`, which may be above the prefix, in the tree at `number`.
+    pub(crate) async fn read_heads_at(
+        &self,
+        paths: &[FilePath],
+        number: u64,
+    ) -> Result<Vec<Vec<Version>>> {
+        let depot_name = self.prefix.as_str().split_inclusive('/').next().unwrap_or_default();
+        let files =
+            self.cluster.get_tree_files(&Tree::at_number(depot_name, number), paths).await?;
+        Ok(files.into_iter().map(|file| file.heads).collect())
+    }
+
+    /// Like `read_heads_at`. An unreadable file has no heads.
+    pub(crate) async fn read_visible_heads_at(
+        &self,
+        paths: &[String],
+        number: u64,
+    ) -> Result<Vec<Vec<Version>>> {
+        let paths = paths.iter().map(|path| Ok(FilePath::parse(path)?));
+        let paths = paths.collect::<Result<Vec<_>>>()?;
+        let read_batch = async |paths: &[FilePath]| {
+            ignore_error(self.read_heads_at(paths, number).await, ErrorCode::Forbidden)
+        };
+        match read_batch(&paths).await? {
+            Some(heads) => Ok(heads),
+            None => {
+                let batches = map_concurrently(paths.chunks(1), read_batch).await?.into_iter();
+                Ok(batches.map(|batch| batch.unwrap_or_default().concat()).collect())
+            }
+        }
+    }
+
     /// Lists the files of `tree` whose keys start with one of `prefixes`, which are disjoint and in order.
     pub(crate) fn stream_heads(&self, tree: &Tree, prefixes: &[String]) -> HeadStream {
         let shared = Arc::new(tree.clone());

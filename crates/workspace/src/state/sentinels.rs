@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::state::file::HeadsByKey;
 use crate::state::{State, Update, setting};
 
-/// A save sends one request for each.
+/// A save checks each.
 const SENTINEL_COUNT_MAX: usize = 8;
 
 /// A version that was the newest that the workspace had seen. A later one does not replace it, since

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use deltastore_client::{Activity, Error, FileStat, Result};
 use deltastore_model::fold_path;
 use deltastore_model::limits::PATH_BYTES_MAX;
+use deltastore_scheduler::Phase;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
@@ -462,7 +463,7 @@ fn run_scanner(
     selection: &Selection,
     unversioned: Option<&Mutex<Unversioned>>,
 ) -> Result<Scan> {
-    let state = &workspace.state;
+    let (state, _phase) = (&workspace.state, Phase::start("scan", String::new));
     let mut inherited_files = load_inherited_files(workspace)?.ignore_files;
     inherited_files.extend(state.get_or_default(setting::RETAINED_IGNORE_FILES)?);
     let (pins, mut pinned_rules) = (state.get_pins()?, Vec::new());

@@ -365,6 +365,11 @@ impl Cluster for MemoryCluster<'_> {
             });
             Some(Changes { files, feed_cursor: store.get_last_number().to_string() })
         };
+        let read_head = |path: &String| {
+            let key = fold_path(path);
+            let heads = store.read_tree(&key, store.get_last_number()).remove(&key);
+            Some(heads.unwrap_or_default()).filter(|heads| heads.len() <= 1)
+        };
         let known = request.position.as_ref().map(|position| position.number);
         let number = match request.keeps_position {
             true => known,
@@ -378,7 +383,7 @@ impl Cluster for MemoryCluster<'_> {
             position: number.map(create_position),
             numbered: numbered.map(|versions| versions[0].change).collect(),
             feeds: request.feeds.iter().map(read_feed).collect(),
-            heads: Vec::new(),
+            heads: request.paths.iter().map(read_head).collect(),
             losses: Default::default(),
         })
     }
@@ -393,7 +398,8 @@ impl Cluster for MemoryCluster<'_> {
     }
 
     async fn get_heads(&self, path: &FilePath) -> Result<Vec<Version>> {
-        self.get_heads_at(path, self.get_last_number()).await
+        let mut tree = self.store.borrow().read_tree(path.get_folded(), self.get_last_number());
+        Ok(tree.remove(path.get_folded()).unwrap_or_default())
     }
 
     async fn get_version(&self, path: &FilePath, id: VersionId) -> Result<Version> {
@@ -417,7 +423,7 @@ impl Cluster for MemoryCluster<'_> {
     async fn list_files(&self, prefix: &str) -> Result<Listing> {
         let number = self.get_last_number() - self.store.borrow().lagging_change_count as u64;
         Ok(Listing {
-            files: self.get_tree(prefix, number).await?,
+            files: self.store.borrow().list_files(prefix, number),
             feed_cursor: Some(number.to_string()),
         })
     }
@@ -495,19 +501,6 @@ impl Cluster for MemoryCluster<'_> {
         })
     }
 
-    async fn get_tree(&self, prefix: &str, number: u64) -> Result<Vec<ListedFile>> {
-        Ok(self.store.borrow().list_files(prefix, number))
-    }
-
-    async fn get_heads_at(&self, path: &FilePath, number: u64) -> Result<Vec<Version>> {
-        Ok(self
-            .store
-            .borrow()
-            .read_tree(path.get_folded(), number)
-            .remove(path.get_folded())
-            .unwrap_or_default())
-    }
-
     async fn compare_trees(
         &self,
         prefix: &str,
@@ -583,6 +576,15 @@ impl Cluster for MemoryCluster<'_> {
                 || old.get(key).is_none_or(|old| old.heads != file.heads)
         });
         Ok(new.into_values().collect())
+    }
+
+    async fn get_tree_files(&self, tree: &Tree, paths: &[FilePath]) -> Result<Vec<ListedFile>> {
+        let find_file = |path: &FilePath| {
+            let file =
+                self.store.borrow().list_tree(tree, path.get_folded()).remove(path.get_folded());
+            file.unwrap_or(ListedFile { path: path.clone(), heads: Vec::new() })
+        };
+        Ok(paths.iter().map(find_file).collect())
     }
 
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {

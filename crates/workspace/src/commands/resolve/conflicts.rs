@@ -26,7 +26,7 @@ pub async fn show_conflicts(
     key: &str,
 ) -> Result<Vec<Conflict>> {
     let (selection, mut conflicts) = (Selection::from_iter([key.into()]), Vec::new());
-    let (mut all_heads, _) = depot.list_heads(key).await?;
+    let mut all_heads = depot.list_heads(key).await?;
     all_heads.retain(|key, _| selection.contains(key));
     let collisions = find_collisions(&workspace.state, &all_heads)?;
     let colliding: BTreeSet<_> = collisions.keys().chain(collisions.values().flatten()).collect();

@@ -76,7 +76,7 @@ pub async fn fetch_parent_paths(
     let unknown_keys = Vec::from_iter(unknown.map(|(key, _)| (*key).clone()));
     if unknown_keys.len() > CONCURRENT_REQUEST_COUNT {
         let selection = Selection::from_iter(unknown_keys);
-        let heads = depot.list_heads(selection.get_common_prefix()).await?.0.into_values();
+        let heads = depot.list_heads(selection.get_common_prefix()).await?.into_values();
         known_paths.extend(heads.flatten().map(|head| (head.base.id, head.path)));
     }
     let fetch_path = async |(key, id): (&String, VersionId)| {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use deltastore_client::{Result, ignore_error};
-use deltastore_model::{ErrorCode, fold_path};
+use deltastore_client::Result;
+use deltastore_model::fold_path;
 
 use crate::commands::executor::commit_files;
 use crate::commands::resolve::merge::{UnsavedMerge, find_unsaved_merge};
@@ -34,10 +34,8 @@ pub async fn fetch_neighbors(
     let is_bulk = keys.len() > CONCURRENT_REQUEST_COUNT;
     let fetch_listings = async {
         if !is_bulk {
-            return map_concurrently(&keys, async |key| {
-                Ok(depot.list_heads(&format!("{key}/")).await?.0)
-            })
-            .await;
+            return map_concurrently(&keys, async |key| depot.list_heads(&format!("{key}/")).await)
+                .await;
         }
         let included = &workspace.state.get_included()?;
         let request = TargetRequest {
@@ -52,14 +50,8 @@ pub async fn fetch_neighbors(
         true => list_directories(selection.get_common_prefix()).collect(),
         false => keys.iter().flat_map(|key| list_directories(key).chain([*key])).collect(),
     };
-    let fetch_heads = async |key: &str| {
-        Ok((
-            key.to_owned(),
-            ignore_error(depot.fetch_heads(key).await, ErrorCode::Forbidden)?.unwrap_or_default(),
-        ))
-    };
-    let (listings, files) =
-        futures::try_join!(fetch_listings, map_concurrently(paths, fetch_heads))?;
+    let paths = Vec::from_iter(paths);
+    let (listings, files) = futures::try_join!(fetch_listings, depot.poll_heads(&paths))?;
     Ok(listings.into_iter().flatten().chain(files).filter(|(_, heads)| !heads.is_empty()).collect())
 }
 

@@ -1,13 +1,14 @@
 //! Sending one change, and learning its outcome after an interruption.
 //!
-//! A change and its idempotency key are durable in the workspace before it is sent. Sending it
-//! again therefore gives the same versions, whatever happened to the first attempt.
+//! A change and its idempotency key are recorded in the workspace before it is sent. Sending it
+//! again therefore gives the same versions, whatever happened to the first attempt. The record reaches the
+//! disk during the request. If a power loss takes it, the same command derives the same key again.
 
 use std::collections::BTreeSet;
 
 use deltastore_client::{
     CommitOptions, Error, Result, SaveEntry, SaveSource, SavedVersion, Upload, Version,
-    ignore_error,
+    create_idempotency_key, ignore_error,
 };
 use deltastore_model::limits::RELEASE_COUNT_MAX;
 use deltastore_model::{ChangeId, CopySource, ErrorCode, LockRequestId, fold_path};
@@ -27,7 +28,7 @@ use crate::selection::Selection;
 use crate::state::file::{FileState, is_conflict};
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::state::sentinels::Sentinel;
-use crate::state::{Update, setting};
+use crate::state::{State, Update, encode_value, setting};
 use crate::working_copy::{get_local_value, inspect_files};
 use crate::workspace::Workspace;
 
@@ -155,6 +156,15 @@ fn start_flush(workspace: &Workspace, save: &PendingSave) -> impl Future<Output 
     deltastore_system::join_task(tokio::task::spawn_blocking(flush_files))
 }
 
+/// Returns a key that only the repetition of `save` has: the workspace and its last change are part of it.
+fn derive_idempotency_key(state: &State, save: &PendingSave) -> Result<String> {
+    let Some(workspace_id) = state.get_setting(setting::WORKSPACE_ID)? else {
+        return Ok(create_idempotency_key());
+    };
+    let fields = (workspace_id, state.get_locks()?.saved_change, &save.message, &save.entries);
+    Ok(blake3::hash(&encode_value(&fields)).to_hex()[..32].into())
+}
+
 /// Saves `save` as one change and records its versions.
 pub async fn submit_change(
     workspace: &mut Workspace,
@@ -170,11 +180,14 @@ pub async fn submit_change(
     let grants = keys.filter_map(|key| locks.get_last_grant(&key).map(|id| (key, id)));
     save.grants = Some(grants.collect());
     save.predecessors = select_predecessors(&workspace.state, depot).await?;
+    save.idempotency_key = derive_idempotency_key(&workspace.state, &save)?;
     update.put_setting(setting::PENDING_SAVE, &save);
-    workspace.state.commit_update(update)?;
+    workspace.state.commit_deferred(update)?;
+    let sync = workspace.state.start_sync();
     let releases = select_releases(&save);
     let result = send_change(workspace, depot, &save, is_forced).await;
-    flush.await;
+    // The outcome of the request matters more than a failed sync, which the key makes harmless.
+    let _ = futures::join!(flush, sync);
     match result {
         Ok(versions) => {
             let add_user = |(key, grant)| (key, grant, versions[0].version.author.clone());

@@ -10,10 +10,8 @@ use std::collections::{BTreeSet, HashSet};
 
 use deltastore_client::{
     ChangeSelector, DepotPosition, IncompleteTree, Result, Tree, TreeSelector, Version,
-    ignore_error,
 };
 use deltastore_model::api::Continuity;
-use deltastore_model::{ErrorCode, FilePath};
 use futures::TryStreamExt;
 use jiff::Timestamp;
 
@@ -23,7 +21,7 @@ use crate::paths::find_common_prefix;
 use crate::remote::depot::Depot;
 use crate::remote::rights::Rights;
 use crate::remote::trees::{HeadStream, list_disjoint_prefixes};
-use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait, map_concurrently};
+use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
 use crate::report::WorkspaceNumber;
 use crate::selection::Selection;
 use crate::state::State;
@@ -253,32 +251,46 @@ pub async fn open_target(
     if is_restored {
         known.number = Default::default();
     }
-    let fetched = match resolved {
-        Resolved::Heads => fetch_heads(state, depot, scope, known, baseline, polled).await?,
-        Resolved::Tag(name, tree) => {
-            fetch_tag(state, depot, scope, known, baseline, (name, &tree)).await?
-        }
-        Resolved::Position(position) => {
-            let (prefix, number) = (depot.prefix.as_str(), position.number);
-            let tree = &Tree { position: position.clone(), ..Tree::at_number(prefix, number) };
-            // A sync of a part leaves the position by which the next poll confirms the checkpoint.
-            let keeps_position =
-                !selection.is_all() && baseline.as_ref().is_some_and(|b| b.number.is_some());
-            let position = if keeps_position { known.position.clone() } else { Some(position) };
-            let (incomplete_change, files) = futures::try_join!(
-                depot.cluster.find_incomplete_change(prefix, number),
-                read_tree(state, depot, scope, baseline, tree)
-            )?;
-            let pin = Some(Pin::Change(number));
-            let number = selection.is_all().then_some(number);
-            let number = WorkspaceNumber { number, has_later_changes: false };
-            let numbering = Numbering { position, number, ..known };
-            Target { numbering, pin, incomplete_change, ..files }
+    let tree_number = match &resolved {
+        Resolved::Heads => None,
+        Resolved::Tag(_, tree) => Some(tree.position.number),
+        Resolved::Position(position) => Some(position.number),
+    };
+    let read_inherited_heads = async {
+        match tree_number.filter(|_| selection.is_all()) {
+            Some(number) => depot.read_visible_heads_at(&poll.paths, number).await,
+            None => Ok(Vec::new()),
         }
     };
+    let fetch_files = async {
+        Ok(match resolved {
+            Resolved::Heads => fetch_heads(state, depot, scope, known, baseline, polled).await?,
+            Resolved::Tag(name, tree) => {
+                fetch_tag(state, depot, scope, known, baseline, (name, &tree)).await?
+            }
+            Resolved::Position(position) => {
+                let (prefix, number) = (depot.prefix.as_str(), position.number);
+                let tree = &Tree { position: position.clone(), ..Tree::at_number(prefix, number) };
+                // A sync of a part leaves the position by which the next poll confirms the checkpoint.
+                let keeps_position =
+                    !selection.is_all() && baseline.as_ref().is_some_and(|b| b.number.is_some());
+                let position = if keeps_position { known.position.clone() } else { Some(position) };
+                let (incomplete_change, files) = futures::try_join!(
+                    depot.cluster.find_incomplete_change(prefix, number),
+                    read_tree(state, depot, scope, baseline, tree)
+                )?;
+                let pin = Some(Pin::Change(number));
+                let number = selection.is_all().then_some(number);
+                let number = WorkspaceNumber { number, has_later_changes: false };
+                let numbering = Numbering { position, number, ..known };
+                Target { numbering, pin, incomplete_change, ..files }
+            }
+        })
+    };
+    let (fetched, numbered_heads) = futures::try_join!(fetch_files, read_inherited_heads)?;
     let number = fetched.numbering.number.number.filter(|_| fetched.pin.is_some());
-    if let Some(number) = number {
-        inherited_heads = fetch_inherited_heads(depot, &poll.paths, number).await?;
+    if number.is_some() {
+        inherited_heads = numbered_heads.into_iter().map(Some).collect();
     }
     let hidden_files = match reads_depot {
         true => None,
@@ -308,17 +320,4 @@ pub async fn open_numbered_tree(
     let target =
         read_tree(state, depot, scope, check_restores(depot, baseline).await, tree).await?;
     Ok(Target { readable, ..target })
-}
-
-/// Returns the heads of the server `paths` in the tree at `number`. An unreadable path has none.
-async fn fetch_inherited_heads(
-    depot: &Depot<'_>,
-    paths: &[String],
-    number: u64,
-) -> Result<Vec<Option<Vec<Version>>>> {
-    let fetch_heads = async |path: &String| {
-        let heads = depot.cluster.get_heads_at(&FilePath::parse(path)?, number).await;
-        Ok(Some(ignore_error(heads, ErrorCode::Forbidden)?.unwrap_or_default()))
-    };
-    map_concurrently(paths, fetch_heads).await
 }

@@ -22,6 +22,10 @@ pub trait StateFile: Send + Sync {
     fn read_bytes(&self) -> io::Result<Vec<u8>>;
     /// Replaces everything from `offset` on with `bytes`. With `is_synced`, the log is then durable.
     fn write_tail(&self, offset: usize, bytes: &[u8], is_synced: bool) -> io::Result<()>;
+    /// Makes the log durable.
+    fn sync_log(&self) -> io::Result<()> {
+        Ok(())
+    }
     /// Replaces all bytes atomically and durably.
     fn replace_bytes(&self, bytes: &[u8]) -> io::Result<()>;
 
@@ -81,6 +85,10 @@ impl StateFile for DiskStateFile {
         }
         file.write_all(bytes)?;
         if is_synced { file.sync_data() } else { Ok(()) }
+    }
+
+    fn sync_log(&self) -> io::Result<()> {
+        File::options().write(true).open(&self.0)?.sync_data()
     }
 
     fn replace_bytes(&self, bytes: &[u8]) -> io::Result<()> {
