@@ -10,7 +10,7 @@
 //!
 //! The crate does no I/O, starts no thread, and accepts untrusted input everywhere.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod bits;
 mod deflate;

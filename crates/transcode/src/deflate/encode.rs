@@ -1,5 +1,8 @@
 //! From tokens to the bits of a deflate stream.
 
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+
 use std::hint::select_unpredictable;
 use std::sync::LazyLock;
 
@@ -55,6 +58,8 @@ struct Tables {
     distances: [[Bits; 2]; 512],
     aliased_length: Bits,
     end_of_block: Bits,
+    #[cfg(target_arch = "x86_64")]
+    vectors: Option<avx512::VectorTables>,
 }
 
 static FIXED_TABLES: LazyLock<Tables> = LazyLock::new(|| Tables::new(&Codes::create_fixed()));
@@ -68,6 +73,8 @@ impl Tables {
             distances: [[absent, Bits::EMPTY]; _],
             aliased_length: absent,
             end_of_block: absent,
+            #[cfg(target_arch = "x86_64")]
+            vectors: avx512::VectorTables::new(codes),
         };
         codes.literals.visit_codewords(|codeword| tables.add_literal_codeword(codeword));
         codes.distances.visit_codewords(|codeword| tables.add_distance_codeword(codeword));
@@ -150,12 +157,24 @@ impl Tables {
         (end.max(length), false)
     }
 
+    /// Encodes as many of the next tokens as vector instructions can. Returns how many token bytes the
+    /// portable encoder takes then.
+    #[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+    fn encode_vectors(&self, tokens: &mut &[u8], writer: &mut BitWriter) -> usize {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(vectors) = &self.vectors {
+            vectors.encode_common_spans(tokens, writer);
+            return 1;
+        }
+        BATCH_BYTES
+    }
+
     /// Encodes up to the end of the block or of `tokens`.
     fn encode_symbols(&self, tokens: &mut &[u8], writer: &mut BitWriter) -> Result<()> {
         let (mut batch, mut is_ended) = ([Bits::EMPTY; BATCH_BYTES + SPAN_BYTES + 3], false);
         while !is_ended && !tokens.is_empty() {
-            let mut batch_length = 0;
-            while !is_ended && !tokens.is_empty() && batch_length < BATCH_BYTES {
+            let (mut batch_length, length_min) = (0, self.encode_vectors(tokens, writer));
+            while !is_ended && !tokens.is_empty() && batch_length < length_min {
                 let mut padded = None;
                 let span = tokens.first_chunk().unwrap_or_else(|| padded.insert(pad_span(tokens)));
                 let length;
@@ -259,4 +278,68 @@ pub(crate) fn restore(
     write_edge_bits(&mut writer, coding.trailing_bits);
     ensure_valid(writer.get_position() == end, "the tokens do not have the length of the piece")?;
     Ok(dynamic_block_count)
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::super::code::{CODE_BITS_MAX, Code};
+    use super::*;
+
+    /// Returns a complete code for `used_count` of `symbol_count` symbols, by splitting random leaves.
+    fn create_code(rng: &mut SmallRng, symbol_count: usize, used_count: usize) -> Code {
+        let mut lengths = vec![1, 1];
+        while lengths.len() < used_count {
+            let index = rng.random_range(..lengths.len());
+            if usize::from(lengths[index]) < CODE_BITS_MAX {
+                lengths[index] += 1;
+                lengths.push(lengths[index]);
+            }
+        }
+        lengths.resize(symbol_count, 0);
+        rand::seq::SliceRandom::shuffle(&mut lengths[..], rng);
+        Code::new(&lengths).unwrap()
+    }
+
+    fn push_token(rng: &mut SmallRng, match_share: f64, tokens: &mut Vec<u8>) {
+        let distance = rng.random::<u16>() >> rng.random_range(1..16);
+        let ([high, low], byte) = (distance.to_be_bytes(), rng.random());
+        match rng.random_range(0..2000) {
+            0 => tokens.extend([ESCAPE, byte, high | SPECIAL_FLAG, low]),
+            1 => tokens.extend(END_OF_BLOCK_TOKEN),
+            2..5 => tokens.extend([ESCAPE, u8::MAX, high | SPECIAL_FLAG, low]),
+            5..40 => tokens.extend([ESCAPE, ESCAPE, high, ESCAPE]),
+            _ if rng.random_bool(match_share) => tokens.extend([ESCAPE, byte, high, low]),
+            _ if byte == ESCAPE => tokens.extend(ESCAPE_LITERAL_TOKEN),
+            _ => tokens.push(byte),
+        }
+    }
+
+    #[test]
+    fn vector_and_portable_encoders_give_the_same_bits_and_errors() {
+        let (rng, mut success_count) = (&mut SmallRng::seed_from_u64(1), 0);
+        for index in 0..3000 {
+            let codes = match index % 3 {
+                0 => Codes::create_fixed(),
+                absent_count => Codes {
+                    literals: create_code(rng, 286, 287 - absent_count),
+                    distances: create_code(rng, 30, 30),
+                },
+            };
+            let (mut tokens, match_share) = (Vec::new(), rng.random::<f64>().powi(2));
+            (0..rng.random_range(0..600)).for_each(|_| push_token(rng, match_share, &mut tokens));
+            let encode = |tables: Tables| {
+                let (mut rest, mut bytes) = (&tokens[..], vec![0; 2 * tokens.len()]);
+                let mut writer = BitWriter::new(&mut bytes);
+                tables.encode_symbols(&mut rest, &mut writer).ok()?;
+                Some((rest.len(), writer.get_position(), bytes))
+            };
+            let expected = encode(Tables { vectors: None, ..Tables::new(&codes) });
+            assert_eq!(encode(Tables::new(&codes)), expected, "index={index}");
+            success_count += usize::from(expected.is_some());
+        }
+        assert!((1500..2900).contains(&success_count), "success_count={success_count}");
+    }
 }
