@@ -38,7 +38,7 @@ impl<K: Copy + Ord, V> Cache<K, V> {
 
     /// Returns the cached value, or the value from `load`, which also returns its weight in bytes.
     /// No lock is held during `load`, so concurrent misses may each load the value.
-    pub fn get_or_load(&self, key: K, load: impl FnOnce() -> Result<(V, usize)>) -> Result<Arc<V>> {
+    fn get_or_load(&self, key: K, load: impl FnOnce() -> Result<(V, usize)>) -> Result<Arc<V>> {
         if let Some(value) = self.find_value(key) {
             return Ok(value);
         }

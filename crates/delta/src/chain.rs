@@ -5,6 +5,7 @@ use crate::encoding::Encoding;
 use crate::error::{DeltaError, Result, ensure_valid};
 use crate::fold::Reader;
 use crate::frame::{Unit, decode_units};
+use crate::ranges::get_length;
 use crate::source::{ReadAt, check_range};
 use crate::token::{Boundary, Layout, PieceCache, TokenCache};
 use crate::window::{SINGLE_FRAME_TARGET_BYTES_MAX, WINDOW_BYTES, Window, count_windows};
@@ -165,9 +166,11 @@ impl Chain {
             self.prefetch_links();
             return self.read_parts(offset, buffer, buffer.len().div_ceil(PARALLEL_PART_COUNT), 0);
         }
+        if !self.boundaries.is_empty() {
+            return self.read_pieces(offset, buffer);
+        }
         if buffer.len() <= WINDOW_BYTES {
-            let uses_cache = length < size || !self.boundaries.is_empty();
-            return Reader::new(self, uses_cache, self.switch_threshold_bytes)
+            return Reader::new(self, length < size, self.switch_threshold_bytes)
                 .read_target(offset, buffer);
         }
         self.read_parts(offset, buffer, WINDOW_BYTES, self.switch_threshold_bytes)
@@ -183,6 +186,19 @@ impl Chain {
         let reader = Reader::new(self, true, switch_threshold_bytes);
         let parts = (offset..).step_by(part_bytes).zip(buffer.chunks_mut(part_bytes));
         map_in_parallel(parts, |(offset, part)| reader.read_target(offset, part)).map(drop)
+    }
+
+    /// Reads a chain with tokens in parallel, even within one part: that takes many milliseconds, and
+    /// a part with dense edits several times as long as the others.
+    fn read_pieces(&self, offset: u64, mut buffer: &mut [u8]) -> Result<()> {
+        let reader = Reader::new(self, true, self.switch_threshold_bytes);
+        let mut steps = Vec::new();
+        for range in self.list_step_ranges(offset..offset + buffer.len() as u64)? {
+            let step = buffer.split_off_mut(..get_length(&range) as usize);
+            let parts = step.expect("the ranges cover the buffer").chunks_mut(WINDOW_BYTES);
+            steps.extend((range.start..).step_by(WINDOW_BYTES).zip(parts));
+        }
+        map_in_parallel(steps, |(offset, part)| reader.read_target(offset, part)).map(drop)
     }
 
     /// Returns whether the links are too small to be read in parallel by window, although together
@@ -216,7 +232,7 @@ impl Chain {
     }
 
     pub(crate) fn get_window(&self, link_index: usize, window_index: usize) -> Result<Arc<Window>> {
-        self.windows.get_or_load((link_index, window_index), || {
+        self.windows.get_or_load_once((link_index, window_index), || {
             let window = self.links[link_index].get_plain().read_window(window_index)?;
             let (required, actual) =
                 (window.instructions.min_base_size, self.get_base_size(link_index)?);

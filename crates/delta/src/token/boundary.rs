@@ -13,7 +13,11 @@ use crate::fold::{Fragment, push_fragment};
 use crate::instruction::ExtentKind;
 use crate::window::WINDOW_BYTES;
 use deltastore_scheduler::map_in_parallel;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+
+/// The tokens that one step of a read restores. They stay in a core's cache.
+const STEP_TOKEN_BYTES: usize = 256 << 10;
 
 /// Where a piece of an upper layout comes from.
 #[derive(Clone, Copy)]
@@ -187,6 +191,26 @@ impl Chain {
             return Err(DeltaError::corrupt(reason).attribute_to_link(index));
         }
         Ok(Some(layout))
+    }
+
+    /// Cuts `range` of the target at the ends of pieces of the first link.
+    pub(crate) fn list_step_ranges(&self, mut range: Range<u64>) -> Result<Vec<Range<u64>>> {
+        let (None, Some(layout)) = (&self.boundaries[0].upper, &self.boundaries[0].lower) else {
+            return Ok(vec![range]);
+        };
+        let get_end = |entry: &Entry| entry.get_range(Space::Bytes).end;
+        let entries = &layout.load_table()?.entries;
+        let entries = &entries[entries.partition_point(|entry| get_end(entry) <= range.start)..];
+        let (mut ranges, mut token_bytes) = (Vec::new(), 0);
+        for entry in entries.iter().take_while(|entry| get_end(entry) < range.end) {
+            token_bytes += entry.get_length(Space::Tokens);
+            if token_bytes >= STEP_TOKEN_BYTES {
+                ranges.push(range.start..get_end(entry));
+                (range.start, token_bytes) = (get_end(entry), 0);
+            }
+        }
+        ranges.push(range);
+        Ok(ranges)
     }
 
     /// Returns the bytes of the pieces that a read of everything may have to tokenize. Each stream
