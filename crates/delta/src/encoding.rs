@@ -12,7 +12,7 @@ use crate::source::{ReadAt, read_range};
 use crate::token::{TOKEN_DELTA_TAG, TokenLink};
 use crate::varint::{Parser, VARINT_BYTES_MAX, write_varint};
 use crate::window::{EncodedWindow, WINDOW_BYTES, Window, count_windows};
-use deltastore_scheduler::map_in_order;
+use deltastore_scheduler::{map_in_order, map_in_parallel};
 use std::borrow::Cow;
 use std::io::Write;
 use std::ops::Range;
@@ -28,6 +28,7 @@ const DELTA_KIND: u8 = 1;
 pub(crate) const CONTENT_BYTES_MAX: u64 = 1 << 40;
 /// An encoding up to this length is read with one call when it is opened.
 const PRELOADED_BYTES_MAX: u64 = 32 << 10;
+const SERIAL_CHECK_BYTES_MAX: u64 = 256 << 10;
 
 pub(crate) fn check_content_size(size: u64, name: &str) -> Result<()> {
     if size > CONTENT_BYTES_MAX {
@@ -311,8 +312,8 @@ impl Encoding {
                 [range.start, range.end].map(|offset| offset.saturating_sub(head_bytes));
             return link.delta.verify_stored_range(start..end);
         }
-        let last_index = self.find_window(range.end.saturating_sub(1));
-        (self.find_window(range.start)..=last_index).try_for_each(|index| {
+        let indexes = self.find_window(range.start)..=self.find_window(range.end.saturating_sub(1));
+        let verify_window = |index| {
             let window = self.read_window(index)?;
             let start = self.window_offsets[index];
             let bytes = self.read_stored_window(index)?;
@@ -322,7 +323,12 @@ impl Encoding {
                         [(unit.stored.start - start) as usize..(unit.stored.end - start) as usize],
                 )
             })
-        })
+        };
+        // The pool does not wait for a disk, and parsing many instructions takes milliseconds.
+        match self.source.as_slice().is_some() && range.end > range.start + SERIAL_CHECK_BYTES_MAX {
+            true => map_in_parallel(indexes, verify_window).map(drop),
+            false => indexes.into_iter().try_for_each(verify_window),
+        }
     }
 
     pub(crate) fn get_source(&self) -> &dyn ReadAt {

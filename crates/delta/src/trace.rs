@@ -4,14 +4,18 @@ use crate::chain::Chain;
 use crate::error::Result;
 use crate::fold::{Fragment, create_fragments, group_by_window, map_fragments, push_fragment};
 use crate::instruction::ExtentKind;
+use crate::ranges::get_length;
 use crate::token::{Frontier, PieceFragment, Space};
 use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
 use deltastore_scheduler::map_small_in_order;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 const ESTIMATED_BYTES_PER_MATCH: f64 = 3.5;
 const ESTIMATED_BYTES_PER_WINDOW: f64 = 20.0;
+/// A trace of the work also follows gaps up to this length, so that its fragments stay few at any
+/// depth. That can only raise its count.
+const MERGED_GAP_BYTES_MAX: u64 = 1 << 10;
 
 /// What a window of the target takes from the base.
 pub(crate) struct WindowTrace {
@@ -105,25 +109,26 @@ impl Chain {
 
     fn trace_link_work(&self, link_index: usize, fragments: &mut Vec<Fragment>) -> Result<()> {
         for group in group_by_window(&mut std::mem::take(fragments)) {
-            let (window, mut units) =
-                (self.get_window(link_index, group[0].get_window_index())?, BTreeMap::new());
+            let window = self.get_window(link_index, group[0].get_window_index())?;
+            let streams = [&window.literals, &window.differences];
+            let mut unit_bytes = streams.map(|stream| vec![0; stream.units.len()]);
             map_fragments(&window, group, fragments, |kind, fragment| {
-                let stream = if kind == ExtentKind::Literal {
-                    &window.literals
-                } else {
-                    &window.differences
-                };
-                let [first, last] = [fragment.offset, fragment.get_end() - 1]
-                    .map(|offset| stream.find_unit(offset as usize));
-                units.extend(
-                    stream.units[first..=last]
-                        .iter()
-                        .map(|unit| (unit.stored.start, unit.plain.len())),
-                );
+                let index = usize::from(kind != ExtentKind::Literal);
+                let (stream, first) = (streams[index], fragment.offset as usize);
+                let units = stream.units.iter().zip(&mut unit_bytes[index]);
+                for (unit, length) in units.skip(stream.find_unit(first)) {
+                    if unit.plain.start as u64 >= fragment.get_end() {
+                        break;
+                    }
+                    *length = unit.plain.len();
+                }
                 Ok(())
             })?;
-            self.record_work(units.values().sum())?;
+            self.record_work(unit_bytes.iter().flatten().sum())?;
         }
+        merge_fragments(fragments);
+        fragments.sort_unstable_by_key(|fragment| fragment.offset);
+        merge_fragments(fragments);
         Ok(())
     }
 
@@ -185,6 +190,19 @@ impl Chain {
         push_range(fragments, start..end);
         Ok(())
     }
+}
+
+/// Replaces successive fragments of one window with their span, if they are near each other.
+fn merge_fragments(fragments: &mut Vec<Fragment>) {
+    fragments.dedup_by(|next, merged| {
+        let span = next.offset.min(merged.offset)..next.get_end().max(merged.get_end());
+        let is_near = next.get_window_index() == merged.get_window_index()
+            && get_length(&span) <= u64::from(next.length + merged.length) + MERGED_GAP_BYTES_MAX;
+        if is_near {
+            (merged.offset, merged.length) = (span.start, get_length(&span) as u32);
+        }
+        is_near
+    });
 }
 
 /// Appends fragments that have no position in an output.
