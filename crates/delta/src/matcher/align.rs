@@ -48,7 +48,7 @@ impl<'a> Reference<'a> {
 }
 
 /// Maps short substrings to their offsets in the reference.
-struct DenseIndex {
+pub(super) struct DenseIndex {
     slots: Vec<u32>,
     slot_shift: u32,
 }
@@ -56,7 +56,7 @@ struct DenseIndex {
 impl DenseIndex {
     /// Indexes a sample of the whole reference, then the ranges that no copy uses, which are the
     /// likely origin of the gaps. The number of entries is proportional to `gap_bytes`.
-    fn build(reference: Reference, copies: &[Match], gap_bytes: usize) -> Self {
+    pub fn build(reference: Reference, copies: &[Match], gap_bytes: usize) -> Self {
         let budget = gap_bytes + 256;
         let unused_ranges = list_unused_ranges(reference, copies);
         let unused_bytes: usize = unused_ranges.iter().map(Range::len).sum();
@@ -127,17 +127,11 @@ impl<'a> Aligner<'a> {
     pub fn new(
         reference: Reference<'a>,
         target: &'a [u8],
+        index: DenseIndex,
         copies: &'a [Match],
-        gap_bytes: usize,
         first_step: usize,
     ) -> Self {
-        Self {
-            reference,
-            target,
-            index: Rc::new(DenseIndex::build(reference, copies, gap_bytes)),
-            hints: copies,
-            first_step,
-        }
+        Self { reference, target, index: Rc::new(index), hints: copies, first_step }
     }
 
     /// Passes disjoint segments of `gap` to `emit`, in order. `diagonals` are those of the copies

@@ -26,7 +26,7 @@ pub(crate) enum Effort {
     Tokens,
 }
 
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Alignment {
     Never,
     /// Long gaps are either dense edits that left no copy, or new content.
@@ -54,9 +54,15 @@ impl Effort {
     }
 
     /// Returns how far the reference extends on each side of the base range that corresponds to a
-    /// window.
+    /// section.
     pub(super) fn get_margin_bytes(self) -> i64 {
-        if let Self::Tokens = self { 128 << 10 } else { 512 << 10 }
+        if let Self::Tokens = self { 32 << 10 } else { 512 << 10 }
+    }
+
+    /// Returns how much of a window is aligned at a time. With the reference and the index, a short
+    /// section stays in a core's cache.
+    pub(super) fn get_section_bytes(self) -> usize {
+        if let Self::Tokens = self { 128 << 10 } else { WINDOW_BYTES }
     }
 
     /// Returns the step of the alignment just after a match.

@@ -13,6 +13,7 @@ mod classify;
 mod compare;
 mod effort;
 mod owned;
+mod section;
 mod sparse;
 mod trial;
 
@@ -25,10 +26,12 @@ use crate::error::Result;
 use crate::instruction::{Match, push_match};
 use crate::source::ReadAt;
 use crate::window::WindowContents;
-use align::{Aligner, Reference};
+use align::{Aligner, DenseIndex, Reference};
 use base::Base;
 use classify::{Classifier, CostModel};
+use deltastore_scheduler::map_in_parallel;
 use effort::{Alignment, is_related};
+use section::{Section, find_main_diagonal};
 use sparse::SparseIndex;
 use std::ops::Range;
 use std::sync::Arc;
@@ -62,22 +65,53 @@ impl<'a> Matcher<'a> {
         if alignment == Alignment::Never {
             return Ok(create_unaligned_contents(target, copies));
         }
-        let range = self.choose_reference(&copies, offset, target.len());
-        let (anchors, gaps) = split_at_anchors(target, &copies, &range);
+        let diagonal = find_main_diagonal(&copies).unwrap_or(offset as i64);
+        let section_bytes = self.effort.get_section_bytes();
+        let align_section = |start: usize| {
+            let range = start..target.len().min(start + section_bytes);
+            let section = Section::new(target, &copies, range, offset, diagonal);
+            let matches = self.align_section(&section, &copies, alignment)?;
+            Result::Ok((start, matches))
+        };
+        let (mut matches, mut differences) = (Vec::new(), Vec::new());
+        for (start, found) in
+            map_in_parallel((0..target.len()).step_by(section_bytes), align_section)?
+        {
+            let Some((found, found_differences)) = found else {
+                return Ok(create_unaligned_contents(target, copies));
+            };
+            for next in found {
+                push_match(&mut matches, Match { start: start + next.start, ..next });
+            }
+            differences.extend(found_differences);
+        }
+        Ok(WindowContents::new(target, matches, differences))
+    }
+
+    /// Returns the matches and differences of `section`, or `None` if its trial fails.
+    fn align_section(
+        &self,
+        Section { target, copies, offset, diagonal }: &Section,
+        window_copies: &[Match],
+        alignment: Alignment,
+    ) -> Result<Option<(Vec<Match>, Vec<u8>)>> {
+        let range = self.choose_reference(*diagonal, target.len());
+        let (anchors, gaps) = split_at_anchors(target, copies, &range);
         let gap_bytes: usize = gaps.iter().map(Range::len).sum();
         if gap_bytes == 0 {
-            return Ok(WindowContents::new(target, copies, Vec::new()));
+            return Ok(Some((copies.clone(), Vec::new())));
         }
         let bytes = self.base.read_range(range.clone())?;
         let reference = Reference { bytes: &bytes, offset: range.start };
+        let index = DenseIndex::build(reference, window_copies, gap_bytes);
         let mut aligner =
-            Aligner::new(reference, target, &copies, gap_bytes, self.effort.get_first_step());
+            Aligner::new(reference, target, index, copies, self.effort.get_first_step());
         let cost_model = CostModel::estimate(target, &gaps);
-        let gaps = attach_diagonals(gaps, &anchors, offset);
+        let gaps = attach_diagonals(gaps, &anchors, *offset);
         if alignment == Alignment::AfterTrial
             && !is_alignment_useful(aligner.clone(), cost_model, &gaps)
         {
-            return Ok(create_unaligned_contents(target, copies));
+            return Ok(None);
         }
         let mut classifier = Classifier::new(reference, target, cost_model);
         let mut matches = Vec::new();
@@ -90,13 +124,11 @@ impl<'a> Matcher<'a> {
             }
         }
         let differences = reference.compute_differences(target, &matches);
-        Ok(WindowContents::new(target, matches, differences))
+        Ok(Some((matches, differences)))
     }
 
-    /// Returns the range of the base around the diagonal of the longest copy.
-    fn choose_reference(&self, copies: &[Match], offset: u64, length: usize) -> Range<u64> {
-        let longest = copies.iter().max_by_key(|copy| copy.length);
-        let diagonal = longest.map_or(offset as i64, Match::get_diagonal);
+    /// Returns the range of the base around `length` bytes on `diagonal`.
+    fn choose_reference(&self, diagonal: i64, length: usize) -> Range<u64> {
         let margin_bytes = self.effort.get_margin_bytes();
         let length = self.base.size.min(length as u64 + 2 * margin_bytes as u64);
         let start = (diagonal - margin_bytes).clamp(0, (self.base.size - length) as i64);
