@@ -28,9 +28,13 @@ impl<'a> Excerpt<'a> {
         Self { source, parts, length }
     }
 
+    fn find_part(&self, position: u64) -> &(Range<u64>, u64) {
+        &self.parts[self.parts.partition_point(|part| part.1 <= position) - 1]
+    }
+
     /// Returns the range of the content from `position` to the end of its part.
     pub fn get_content_range(&self, position: u64) -> Range<u64> {
-        let (range, start) = &self.parts[self.parts.partition_point(|part| part.1 <= position) - 1];
+        let (range, start) = self.find_part(position);
         range.start + position - start..range.end
     }
 
@@ -64,6 +68,18 @@ impl ReadAt for Excerpt<'_> {
             [(range, _)] => self.source.as_slice()?.get(range.start as usize..range.end as usize),
             _ => None,
         }
+    }
+
+    fn find_slice(&self, position: u64) -> Option<(u64, &[u8])> {
+        let (range, part_position) = self.find_part((position < self.length).then_some(position)?);
+        let (offset, bytes) = self.source.find_slice(range.start + position - part_position)?;
+        let (start, end) = (offset.max(range.start), range.end.min(offset + bytes.len() as u64));
+        let bytes = &bytes[(start - offset) as usize..(end - offset) as usize];
+        Some((part_position + start - range.start, bytes))
+    }
+
+    fn has_cheap_reads(&self) -> bool {
+        self.source.has_cheap_reads()
     }
 }
 

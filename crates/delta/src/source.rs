@@ -17,6 +17,17 @@ pub trait ReadAt: Send + Sync {
     fn as_slice(&self) -> Option<&[u8]> {
         None
     }
+
+    /// Returns the bytes around `offset` that are contiguous in memory, and the offset of the first.
+    fn find_slice(&self, offset: u64) -> Option<(u64, &[u8])> {
+        self.as_slice().filter(|bytes| offset < bytes.len() as u64).map(|bytes| (0, bytes))
+    }
+
+    /// Returns whether a read only copies, so that repeating it costs less than the page faults of
+    /// keeping its result.
+    fn has_cheap_reads(&self) -> bool {
+        self.as_slice().is_some()
+    }
 }
 
 fn get_subslice(bytes: &[u8], offset: u64, length: usize) -> io::Result<&[u8]> {
@@ -38,6 +49,11 @@ pub(crate) fn read_range(source: &dyn ReadAt, range: Range<u64>) -> io::Result<C
     let length = (range.end - range.start) as usize;
     if let Some(bytes) = source.as_slice() {
         return get_subslice(bytes, range.start, length).map(Cow::Borrowed);
+    }
+    if let Some((start, bytes)) = source.find_slice(range.start)
+        && let Some(bytes) = bytes[(range.start - start) as usize..].get(..length)
+    {
+        return Ok(Cow::Borrowed(bytes));
     }
     let mut buffer = vec![0; length];
     source.read_exact_at(&mut buffer, range.start)?;
@@ -78,6 +94,14 @@ macro_rules! implement_for_pointers {
             fn as_slice(&self) -> Option<&[u8]> {
                 T::as_slice(self)
             }
+
+            fn find_slice(&self, offset: u64) -> Option<(u64, &[u8])> {
+                T::find_slice(self, offset)
+            }
+
+            fn has_cheap_reads(&self) -> bool {
+                T::has_cheap_reads(self)
+            }
         }
     )+};
 }
@@ -108,5 +132,9 @@ impl ReadAt for FileSource {
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         deltastore_system::read_exact_at(&self.file, buffer, offset)
+    }
+
+    fn has_cheap_reads(&self) -> bool {
+        true
     }
 }

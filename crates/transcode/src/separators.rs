@@ -44,7 +44,7 @@ pub(crate) fn list_offsets(runs: &[SeparatorRun], start: usize) -> Vec<usize> {
 }
 
 /// Converts the separator after `data` to its token, or the token to the separator.
-fn convert_separator(data: &[u8], separator: &[u8]) -> [u8; SEPARATOR_BYTES] {
+pub(crate) fn convert_separator(data: &[u8], separator: &[u8]) -> [u8; SEPARATOR_BYTES] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(CHUNK_TYPE);
     hasher.update(data);

@@ -9,7 +9,7 @@ use std::borrow::Cow;
 use std::io;
 use std::ops::Range;
 
-/// A base up to this size is read into memory once.
+/// A base up to this size is read into memory once, unless its reads are cheap.
 pub(super) const LOADED_BYTES_MAX: u64 = 16 << 20;
 const SERIAL_BYTES_MAX: u64 = 2 << 20;
 const BLOCK_BYTES: u64 = 32 << 10;
@@ -19,6 +19,7 @@ pub(super) struct Base<'a> {
     source: &'a dyn ReadAt,
     bytes: Option<Cow<'a, [u8]>>,
     pub size: u64,
+    pub has_cheap_reads: bool,
 }
 
 /// Reads the windows in parallel, since faulting in their pages takes longer than matching one.
@@ -35,10 +36,11 @@ fn load_source(source: &dyn ReadAt) -> io::Result<Cow<'_, [u8]>> {
 
 impl<'a> Base<'a> {
     pub fn load(source: &'a dyn ReadAt) -> Result<Self> {
-        let size = source.get_length();
-        let is_loaded = size <= LOADED_BYTES_MAX || source.as_slice().is_some();
+        let (size, has_cheap_reads) = (source.get_length(), source.has_cheap_reads());
+        let size_max = if has_cheap_reads { SERIAL_BYTES_MAX } else { LOADED_BYTES_MAX };
+        let is_loaded = size <= size_max || source.as_slice().is_some();
         let bytes = is_loaded.then(|| load_source(source)).transpose()?;
-        Ok(Self { source, bytes, size })
+        Ok(Self { source, bytes, size, has_cheap_reads })
     }
 
     pub fn read_range(&self, range: Range<u64>) -> Result<Cow<'_, [u8]>> {
@@ -49,13 +51,16 @@ impl<'a> Base<'a> {
     }
 
     pub fn create_cursor(&self) -> BaseCursor<'_> {
-        BaseCursor { base: self, blocks: Default::default() }
+        let slice = (0, self.bytes.as_deref().unwrap_or_default());
+        BaseCursor { base: self, slice, blocks: Default::default() }
     }
 }
 
 /// Compares target bytes with the base, for one thread.
 pub(super) struct BaseCursor<'a> {
     base: &'a Base<'a>,
+    /// The last result of `ReadAt::find_slice`, or the whole base if that is loaded.
+    slice: (u64, &'a [u8]),
     /// Direct-mapped by block index: the offset of a block and its bytes.
     blocks: [(u64, Vec<u8>); CACHED_BLOCK_COUNT],
 }
@@ -64,18 +69,31 @@ impl BaseCursor<'_> {
     /// Returns a block that contains `offset`, and the position of `offset` in it.
     #[inline]
     fn get_block(&mut self, offset: u64) -> Result<(&[u8], usize)> {
-        if let Some(bytes) = &self.base.bytes {
-            return Ok((bytes, offset as usize));
+        let position = offset.wrapping_sub(self.slice.0);
+        if position < self.slice.1.len() as u64 {
+            return Ok((self.slice.1, position as usize));
         }
         let start = offset - offset % BLOCK_BYTES;
         let (cached_start, bytes) =
             &mut self.blocks[(offset / BLOCK_BYTES) as usize % CACHED_BLOCK_COUNT];
         if bytes.is_empty() || *cached_start != start {
+            if let Some(slice) = self.base.source.find_slice(offset) {
+                self.slice = slice;
+                return Ok((slice.1, (offset - slice.0) as usize));
+            }
             bytes.resize(BLOCK_BYTES.min(self.base.size - start) as usize, 0);
             self.base.source.read_exact_at(bytes, start)?;
             *cached_start = start;
         }
         Ok((bytes, (offset - start) as usize))
+    }
+
+    /// Returns a short range of the base.
+    #[inline]
+    pub fn read_range(&mut self, range: Range<u64>) -> Result<Cow<'_, [u8]>> {
+        let (base, (block, position)) = (self.base, self.get_block(range.start)?);
+        let bytes = block[position..].get(..(range.end - range.start) as usize);
+        bytes.map_or_else(|| base.read_range(range), |bytes| Ok(Cow::Borrowed(bytes)))
     }
 
     /// Returns the length of the common prefix of `target` and the base from `offset`.

@@ -6,6 +6,7 @@ use crate::error::Result;
 use crate::instruction::{MATCH_BYTES_MIN, Match, push_match};
 use crate::window::{WINDOW_BYTES, count_windows, get_window_range};
 use deltastore_scheduler::map_small_in_order;
+use std::borrow::Cow;
 use std::ops::Range;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -90,15 +91,20 @@ impl SparseIndex {
         let hash_part = |part_index| -> Result<_> {
             let range = get_window_range(base.size, part_index);
             let first_sample = (range.start / stride as u64) as u32 + 1;
-            let bytes = base.read_range(range)?;
-            let offsets = (0..(bytes.len() + 1).saturating_sub(key_bytes)).step_by(stride);
-            let mut long_hashes = Vec::new();
-            if base.size > LOADED_BYTES_MAX {
-                long_hashes.extend(offsets.clone().map(|offset| hash_long_key(&bytes[offset..])));
+            // Each sample needs a few bytes, but a short read of a chain decodes a whole frame.
+            let part =
+                (!base.has_cheap_reads).then(|| base.read_range(range.clone())).transpose()?;
+            let (mut cursor, mut hashes, mut long_hashes) = (base.create_cursor(), vec![], vec![]);
+            let end = (range.end + 1).saturating_sub(key_bytes as u64);
+            for offset in (range.start..end).step_by(stride) {
+                let end = range.end.min(offset + DISTANT_MATCH_BYTES_MIN as u64);
+                let bytes = match &part {
+                    Some(part) => Cow::Borrowed(&part[(offset - range.start) as usize..]),
+                    None => cursor.read_range(offset..end)?,
+                };
+                hashes.push((hash_key(&bytes, 0, key_bytes), hash_filter_key(&bytes, 0)));
+                long_hashes.extend((base.size > LOADED_BYTES_MAX).then(|| hash_long_key(&bytes)));
             }
-            let hash_sample =
-                |offset| (hash_key(&bytes, offset, key_bytes), hash_filter_key(&bytes, offset));
-            let hashes = Vec::from_iter(offsets.map(hash_sample));
             Ok((first_sample, hashes, long_hashes))
         };
         map_small_in_order(

@@ -91,6 +91,19 @@ impl ReadAt for Tokens {
         }
         Ok(())
     }
+
+    fn find_slice(&self, position: u64) -> Option<(u64, &[u8])> {
+        match self.layout.load_table().ok()?.locate_offset(Space::Tokens, position, &mut 0).0 {
+            Location::Piece { index, offset } => {
+                Some((position - offset, self.pieces[index].as_deref()?))
+            }
+            Location::Gap { .. } => None,
+        }
+    }
+
+    fn has_cheap_reads(&self) -> bool {
+        self.content.has_cheap_reads() && self.pieces.iter().all(Option::is_some)
+    }
 }
 
 /// Writes a token delta. The summary counts copied token bytes.

@@ -3,6 +3,7 @@
 use crate::compression::compress;
 use crate::error::Result;
 use crate::excerpt::Excerpt;
+use crate::ranges::get_length;
 use crate::source::{ReadAt, read_range};
 use deltastore_scheduler::map_small_in_order;
 use deltastore_transcode::{Cursor, scan_chunk};
@@ -37,9 +38,9 @@ pub(super) fn has_streams_near(
     let test_sample = |start: u64| -> Result<_> {
         let sample = start..size.min(start + SAMPLE_BYTES);
         let bytes = read_range(content, sample.clone())?;
-        let pieces = scan_chunk(&bytes, &sample, (start == 0).then(|| Cursor::new(0)), size).pieces;
+        let pieces = scan_chunk(bytes, &sample, (start == 0).then(|| Cursor::new(0)), size).pieces;
         let stream_bytes: usize = pieces.iter().map(|found| found.piece.length).sum();
-        Ok(stream_bytes > bytes.len() / COVERAGE_DIVISOR_MIN)
+        Ok(stream_bytes > get_length(&sample) as usize / COVERAGE_DIVISOR_MIN)
     };
     // The first sample decides for most compressed files. Any other file needs all of them.
     let (mut has_streams, rest) = (test_sample(starts[0])?, &starts[1..]);

@@ -29,6 +29,8 @@ const MISSED_BYTES_MIN: u64 = 16 << 10;
 /// `RETAINED_BYTES_MAX`. Later pieces are converted again for each pass over them.
 const RETAINED_SIZE_FACTOR: u64 = 8;
 const RETAINED_BYTES_MAX: u64 = 128 << 20;
+/// Holds the tokens of most Zstandard pieces.
+const RESERVED_TOKEN_BYTES: usize = 1 << 20;
 /// For the index, and a base that the matcher loads or the windows in flight.
 const MATCHING_BYTES_MAX: u64 = 16 << 20;
 
@@ -151,8 +153,10 @@ impl<'a> Scan<'a> {
         let tokenize = |index: usize| -> Result<_> {
             let (piece, mut tokens) = (delimited[index].clone(), Vec::new());
             let bytes = read_range(content, piece.offset..piece.get_end())?;
-            tokens.reserve(2 * bytes.len());
-            Ok(piece.tokenize(&bytes, &mut tokens).ok().map(|_| (piece, tokens)))
+            tokens.reserve(RESERVED_TOKEN_BYTES);
+            let result = piece.tokenize(&bytes, &mut tokens);
+            // The next piece reuses the longer buffer, whose pages are faulted in.
+            Ok(result.ok().map(|_| (piece, tokens.as_slice().to_vec())))
         };
         map_in_order(
             delimited.len(),
@@ -235,7 +239,7 @@ impl Collector<'_, '_> {
         };
         let scan = |region: &Region, chunk: &Range<u64>, start: Option<Cursor>| -> Result<_> {
             let window = read_range(content, get_window_range(content.get_length(), chunk))?;
-            Ok(scan_chunk(&window, chunk, start, region.end))
+            Ok(scan_chunk(window, chunk, start, region.end))
         };
         let scan_from_guess = |index: usize| -> Result<_> {
             let (region, chunk) = &chunks[index];

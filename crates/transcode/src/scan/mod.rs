@@ -12,6 +12,7 @@ mod start;
 mod streams;
 mod window;
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use self::signature::find_signature;
@@ -148,15 +149,16 @@ pub fn get_window_range(size: u64, chunk: &Range<u64>) -> Range<u64> {
 /// whole scan is finished by the first piece that reaches the offset `end`.
 ///
 /// Without `start`, it is guessed, and the result is right if its `start` equals that end.
-pub fn scan_chunk(
-    bytes: &[u8],
+pub fn scan_chunk<'a>(
+    bytes: impl Into<Cow<'a, [u8]>>,
     chunk: &Range<u64>,
     start: Option<Cursor>,
     end: u64,
 ) -> ScannedChunk {
+    let bytes = bytes.into();
+    let window_end = chunk.start + bytes.len() as u64;
     let window = Window::new(bytes, chunk.start);
     let start = start.unwrap_or_else(|| guess_cursor(&window, chunk.start));
-    let window_end = chunk.start + bytes.len() as u64;
     let mut scanner = Scanner {
         window: &window,
         position: window.convert_to_data_position(start.position),

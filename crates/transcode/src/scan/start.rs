@@ -17,7 +17,7 @@ const TESTED_STEP_COUNT_MAX: usize = 32;
 /// Returns the last cursor before the offset `end` at which a piece starts and shares no byte: the
 /// header of a stream, or a dynamic deflate block at a byte boundary. `bytes` is at `offset`.
 pub fn find_restart_point(bytes: &[u8], offset: u64, end: u64) -> Option<Cursor> {
-    let window = Window::new(bytes, offset);
+    let window = Window::new(bytes.into(), offset);
     let (data, end) = (&window.data, window.convert_to_data_position(8 * end) / 8);
     let block_offset = (0..end).rfind(|offset| is_dynamic_header(data, 8 * offset));
     // The first block of a stream is one too.

@@ -7,7 +7,6 @@ use crate::bits::{WORD_BITS, keep_low_bits, peek_bits, take_bytes};
 use crate::deflate::{Decoder, Step, is_dynamic_block, is_plausible_start};
 use crate::error::{Result, ensure_valid};
 use crate::piece::{Coding, DeflateCoding, EdgeBits, Piece, TableDescriptions};
-use crate::separators;
 use crate::zstandard::{BlockHeader, TableState};
 
 /// A deflate piece ends after a block with the probability of that block's token bytes divided by
@@ -154,15 +153,15 @@ impl Scanner<'_> {
         if end.div_ceil(8) - start / 8 < Piece::LENGTH_MIN {
             return;
         }
-        let (offset, bytes, separators) = self.window.locate_range(start / 8..end.div_ceil(8));
-        separators::append_tokens(&separators, bytes, tokens);
+        let (offset, length, separators) = self.window.locate_range(start / 8..end.div_ceil(8));
+        self.window.append_separator_tokens(start / 8..end.div_ceil(8), tokens);
         let coding = Coding::Deflate(DeflateCoding {
             leading_bits: read_edge_bits(&self.window.data, start - start % 8..start),
             trailing_bits: read_edge_bits(&self.window.data, end..end.next_multiple_of(8)),
             open_header,
             separators,
         });
-        let piece = Piece { offset, length: bytes.len(), coding };
+        let piece = Piece { offset, length, coding };
         self.pieces.push(FoundPiece { piece, tokens: Some(tokens.clone()), is_open });
     }
 
@@ -173,9 +172,9 @@ impl Scanner<'_> {
             let end = self.skip_blocks(&mut tables);
             descriptions = tables.descriptions;
             if self.position / 8 >= start + STREAM_BYTES_MIN {
-                let (offset, bytes, _) = self.window.locate_range(start..self.position / 8);
+                let (offset, length, _) = self.window.locate_range(start..self.position / 8);
                 let coding = Coding::Zstandard(Box::new(tables.inherited));
-                let piece = Piece { offset, length: bytes.len(), coding };
+                let piece = Piece { offset, length, coding };
                 self.pieces.push(FoundPiece { piece, tokens: None, is_open: false });
             }
             match end {
