@@ -348,16 +348,16 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     ),
     "confirmation-without-digest": (
         ["delta_that_changes_in_transit_is_not_stored"],
-        [(CONFIRMATION, "compute_hash(&staged.blob)?.into()", "ContentHash::default()")],
+        [(CONFIRMATION, "compute_hash(blob)?.into()", "ContentHash::default()")],
     ),
     "confirmation-without-base": (
         ["delta_is_not_stored_on_another_base_than_the_confirmed_one"],
-        [(CONFIRMATION, "Self { delta, base, content }", "Self { delta, base: hash, content }")],
+        [(CONFIRMATION, "Self { delta, base, content }", "Self { delta, base: None, content }")],
     ),
     "confirmation-without-target": (
         ["delta_is_not_stored_under_another_hash_than_the_confirmed_one"],
         [
-            (CONFIRMATION, "Content { hash, size: staged", "Content { hash: base, size: staged"),
+            (CONFIRMATION, "{ hash, size: staged", "{ hash: Default::default(), size: staged"),
             (
                 CONFIRMATION,
                 "confirmation.subject.content,",
@@ -390,7 +390,7 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     ),
     "confirmed-depth-unchecked": (
         ["delta_does_not_deepen_a_chain_that_is_full_only_at_its_receiver"],
-        [(CONFIRMATION, "if !staged.fits_on_base() ||", "if")],
+        [(CONFIRMATION, "!staged.fits_on_base() ||", "")],
     ),
     "no-deferred-rebuild": (
         [

@@ -52,6 +52,10 @@ impl Request for VerifyContent {
     async fn serve(self, inspector: &Arc<Inspector>, _: &Arc<View>) -> Outcome<ContentInfo> {
         let (key, hash) = self.name.get_id();
         let verify = move |store: &ContentDisks| {
+            if let Some(spare) = store.spares.find_key(key).filter(|_| self.evicts_key) {
+                let _ = spare.drop_key(key);
+                spare.disk.store.evict_key(key);
+            }
             store.access_content((key, hash), |store| {
                 if self.evicts_key {
                     store.evict_key(key);

@@ -15,6 +15,9 @@ pub struct Settings {
     pub version_cache_bytes: usize,
     /// The heads of recent saves, rebuilt content and computed deltas, of all disks. 0 turns the cache off.
     pub content_cache_bytes: usize,
+    /// The most that the spare copies of other nodes' chains may take in the data directory. With 0, this
+    /// node neither keeps nor sends any.
+    pub spare_bytes_max: u64,
     /// What the running jobs on contents may allocate. The server derives it from its limits.
     #[serde(skip)]
     pub job_memory_bytes: usize,
@@ -92,6 +95,7 @@ impl Default for Settings {
             content_index_cache_bytes: 256 << 20,
             version_cache_bytes: 64 << 20,
             content_cache_bytes: 2 << 30,
+            spare_bytes_max: 128 << 30,
             job_memory_bytes: 2 << 30,
             memtable_bytes: 32 << 20,
             segment_bytes: 256 << 20,

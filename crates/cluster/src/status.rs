@@ -123,6 +123,7 @@ impl StatusReporter {
             layout_file_error: self.replicator.consensus.layout_file.get_error(),
             content_bytes: statistics.content_bytes,
             metadata_bytes: statistics.metadata_bytes + self.catalog.get_disk_bytes(),
+            spare_bytes: self.store.spares.get_disk_bytes(),
             logical_bytes: statistics.logical_bytes,
             free_bytes: set.get_free_bytes(),
             is_disk_full: disks[0].state == DiskState::Full

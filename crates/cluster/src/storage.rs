@@ -116,7 +116,7 @@ fn notify_waiters(waiters: Vec<oneshot::Sender<Outcome<()>>>, outcome: &Outcome<
 #[derive(new)]
 pub(crate) struct Storage<S> {
     executor: Arc<Executor>,
-    node_name: Name,
+    pub node_name: Name,
     store: S,
     #[new(default)]
     queue: Mutex<SyncQueue>,

@@ -78,6 +78,7 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
         ("uptime_seconds", "Time since the start", status.uptime_ms / 1000),
         ("content_bytes", "Snapshots and deltas as stored", status.content_bytes),
         ("metadata_bytes", "The rest of the data directory", status.metadata_bytes),
+        ("spare_bytes", "Spare copies, which give their space to saves", status.spare_bytes),
         ("logical_bytes", "The stored contents as full copies", status.logical_bytes),
         ("free_bytes", "Free space for contents", status.free_bytes),
         (

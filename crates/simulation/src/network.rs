@@ -68,6 +68,7 @@ pub mod request_kind {
     pub const END: u8 = 64;
     pub const GET_REBUILD_STATES: u8 = 110;
     pub const CONFIRM_BRANCH: u8 = 122;
+    pub const STORE_SPARES: u8 = 166;
 }
 
 /// What a rule may know about a message.
@@ -102,7 +103,7 @@ pub(crate) struct Links {
     corruption: Weak<Corruption>,
 }
 
-/// Changes the deliveries of saves to other sites, until it is dropped.
+/// Changes the deliveries of saves to other sites and of spare copies, until it is dropped.
 pub struct Corruption {
     /// Each occurrence of the first bytes becomes the second, of the same length. Pairs apply in order.
     pairs: Vec<(Vec<u8>, Vec<u8>)>,
@@ -294,7 +295,8 @@ impl Call {
         let (process, node) = self.callee.get_process()?;
         digest_event(&self.request);
         let is_delivery = self.caller.site != self.callee.site
-            && matches!(self.request[1], request_kind::REPLICATE | request_kind::PUSH_CHUNK);
+            && matches!(self.request[1], request_kind::REPLICATE | request_kind::PUSH_CHUNK)
+            || self.request[1] == request_kind::STORE_SPARES;
         let request = match self.world.links.lock().corruption.upgrade() {
             Some(corruption) if is_delivery => corruption.corrupt_message(&self.request),
             _ => self.request.clone(),

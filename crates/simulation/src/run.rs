@@ -41,7 +41,7 @@ pub fn run_scenario(
     run_configured(seed, node_counts, |_| {}, scenario)
 }
 
-fn run_configured(
+pub fn run_configured(
     seed: u64,
     node_counts: &[usize],
     configure: impl FnOnce(&mut Settings),
@@ -98,6 +98,11 @@ pub fn run_seed(seed: u64) -> Report {
         if seed % 2 == 1 {
             settings.staged_entry_count_min = 2;
         }
+        match seed % 5 {
+            0 => settings.spare_bytes_max = 0,
+            1 => settings.spare_bytes_max = 100 << 10,
+            _ => {}
+        }
     };
     run_configured(seed, &node_counts, configure, async |world| {
         run_random_scenario(world, seed).await
@@ -125,6 +130,9 @@ async fn run_random_scenario(world: Arc<World>, seed: u64) {
     } else if seed >= SLOW_LINK_FIRST_SEED {
         world.limit_links();
         actors.spawn_local(world.clone().send_large_requests(end_time));
+    }
+    if seed % 5 == 2 {
+        actors.spawn_local(world.clone().damage_spares(end_time));
     }
     for _ in 0..workload.client_count {
         let site = draw_item(&world.list_sites(|_| true));

@@ -19,6 +19,7 @@ mod incoming_rebuild;
 mod input;
 mod insert;
 mod inventory;
+mod link_copy;
 mod links;
 mod policy;
 mod purge;

@@ -338,7 +338,13 @@ fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
     let is_measured = statuses().any(|status| status.unnamed_bytes.is_some());
     let deferred_count: u64 = statuses().map(|status| status.deferred_rebuild_count).sum();
     let deferred = format!("contents that await their second rebuild: {deferred_count}");
-    let lines = [is_measured.then_some(unnamed), (deferred_count > 0).then_some(deferred)];
+    let spare_bytes: u64 = statuses().map(|status| status.spare_bytes).sum();
+    let spares = format!("{} of the free space hold spare copies", format_bytes(spare_bytes));
+    let lines = [
+        is_measured.then_some(unnamed),
+        (spare_bytes > 0).then_some(spares),
+        (deferred_count > 0).then_some(deferred),
+    ];
     for line in lines.into_iter().flatten().chain(describe_erasure(reply, site)) {
         let _ = writeln!(text, "  {}", escape_text(&line));
     }

@@ -113,7 +113,7 @@ impl Request for ReadChunk {
         }
         let selection = self.selection.clone();
         let read_stored = move |reader: &ContentReader| {
-            reader.store.access_content(name.get_id(), |store| {
+            reader.store.access_readable(name.get_id(), |store| {
                 let (base, links) = self.open_stored_links(store)?;
                 let read = || links.map(|links| read_chunk(links, index, is_verified)).transpose();
                 Ok((base, store.read_and_diagnose(name.key, name.content.hash, read)?))
@@ -235,7 +235,7 @@ impl ContentReader {
         let (key, hash) = name.get_id();
         let export = move |reader: &ContentReader| {
             let export = |store: &ContentStore| store.export_as(key, hash, base.as_slice(), kinds);
-            reader.store.access_content((key, hash), export)
+            reader.store.access_readable((key, hash), export)
         };
         let compute = self.executor.run_queued_job(self, name.content.size, export);
         let cache_key = get_encoding_key(name, base, kinds);

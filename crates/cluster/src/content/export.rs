@@ -88,6 +88,7 @@ impl Request for SelectHeldKeys {
     async fn serve(self, exporter: &Arc<Exporter>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let is_held = |store: &ContentDisks, &id: &ContentId| {
             Ok(store.get_complete_set()?.disks.iter().any(|disk| disk.may_have_key(id.0))
+                || store.spares.find_content(id).is_some()
                 || store.get_cache().get_item::<Encoded>((id, CacheItem::ClientDelta)).is_some())
         };
         let ids: Outcome<_> =
@@ -124,7 +125,7 @@ impl Request for ExportForSignature {
                 .check_result(signature.read_bytes(0, signature.get_length() as usize))?;
             exporter.payloads.publish_content(
                 (key, hash),
-                exporter.store.access_content((key, hash), |store| {
+                exporter.store.access_readable((key, hash), |store| {
                     store.export_for_signature(key, hash, &signature)
                 })?,
             )
@@ -147,6 +148,9 @@ impl Request for GetSignature {
     async fn serve(self, exporter: &Arc<Exporter>, view: &Arc<View>) -> Outcome<Payload> {
         exporter.executor.admit_step(SaveStep::Signature, self.0.content.size)?;
         exporter.holder.request_preloads(view, self.0.key, self.0.content, BaseUse::Rebuild);
+        exporter.store.record_use(self.0.get_id());
+        // The insert that follows then finds the content cached.
+        exporter.holder.run_promotion(self.0).await;
         exporter.publish_signature(self.0, ContentStore::get_signature).await
     }
 }
@@ -191,7 +195,7 @@ impl Exporter {
                 (key, hash),
                 exporter
                     .store
-                    .access_content((key, hash), |store| get_signature(store, key, hash))?,
+                    .access_readable((key, hash), |store| get_signature(store, key, hash))?,
             )
         };
         self.executor.run_queued_job(self, name.content.size, compute).await
@@ -200,17 +204,18 @@ impl Exporter {
     fn export_item(&self, item: &ExportItem) -> Outcome<Transfer> {
         let (key, hash) = item.name.get_id();
         let may_rebuild = |store: &ContentStore| store.may_rebuild(key, hash);
-        if !self.store.access_content((key, hash), may_rebuild).unwrap_or(false) {
+        if !self.store.access_readable((key, hash), may_rebuild).unwrap_or(false) {
             return self.export_client_delta(item).unwrap_or(Err(Failure::Absent));
         }
         if !item.accepts_snapshot
-            && !item.bases.iter().any(|&base| self.holder.has_content((key, base)))
+            && !item.bases.iter().any(|&base| self.holder.has_readable_content((key, base)))
         {
             return self.export_client_delta(item).unwrap_or(Err(Failure::MissingBase));
         }
         self.publish_encoding(
             (key, hash),
-            self.store.access_content((key, hash), |store| store.export(key, hash, &item.bases))?,
+            self.store
+                .access_readable((key, hash), |store| store.export(key, hash, &item.bases))?,
         )
     }
 

@@ -53,7 +53,7 @@ impl ContentReader {
     /// Starts to fetch `name` for all readers, unless this node has it or cannot store it.
     pub(super) fn start_fetch(self: &Arc<Self>, view: &View, name: ContentName) {
         let fallback = &self.fallback;
-        if !fallback.holder.has_content(name.get_id())
+        if !fallback.holder.has_readable_content(name.get_id())
             && fallback.failure_time.lock().is_none_or(|time| time.elapsed() >= FAILURE_PAUSE)
             && fallback.holder.begin_acknowledgement().is_ok()
             && (view.is_owner(name.key) || fallback.has_space(name.content.size))
@@ -160,7 +160,7 @@ impl ContentReader {
 
 impl Fallback {
     fn lacks_key(&self, name: ContentName) -> bool {
-        self.store.get_set().list_recent_hashes(name.key, 1).is_ok_and(|hashes| hashes.is_empty())
+        self.store.list_readable_hashes(name.key, 1).is_empty()
     }
 
     fn has_space(&self, size: u64) -> bool {

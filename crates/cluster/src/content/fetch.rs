@@ -129,11 +129,12 @@ impl Fetcher {
             async { self.push_receiver.receive_push(name, &transfer.as_ref()?.payload).await };
         let (_insert, pushed) =
             tokio::join!(biased; self.in_flight.begin_after_parent(name), receive);
+        self.holder.run_promotion(name).await;
         if matches!(pushed, Some(Pushed::Inserted)) || self.holder.verify_own_copy(name).await {
             return Ok(());
         }
         let has_base = |transfer: &Transfer| {
-            transfer.base.is_none_or(|base| self.holder.has_content((name.key, base)))
+            transfer.base.is_none_or(|base| self.holder.has_readable_content((name.key, base)))
         };
         if let Some(transfer) = transfer.filter(has_base) {
             // A sender offers a large snapshot only after it found the parent useless as a base.
@@ -381,10 +382,13 @@ impl Fetcher {
     fn offer_bases(&self, arriving: &[ContentName], names: &[ContentName]) -> Vec<ExportItem> {
         let mut earlier_ids = BTreeSet::from_iter(arriving.iter().map(ContentName::get_id));
         let mut latest_hashes = BTreeMap::from_iter(arriving.iter().map(ContentName::get_id));
+        // Only the insert for a request promotes its base.
+        let uses_spares = JobContext::get_current_class().is_request();
         let create_item = |&name: &ContentName| {
             let is_held = |hash: &_| {
                 earlier_ids.contains(&(name.key, *hash))
                     || self.holder.has_content((name.key, *hash))
+                    || uses_spares && self.store.spares.find_content((name.key, *hash)).is_some()
             };
             let mut bases = Vec::from_iter(name.parent.filter(is_held));
             let is_parent_held = !bases.is_empty();
@@ -393,12 +397,14 @@ impl Fetcher {
             );
             let is_large = name.content.size >= SIGNATURE_CONTENT_BYTES_MIN;
             if bases.is_empty() || is_large {
-                bases.extend(
-                    self.store
+                bases.extend(match uses_spares {
+                    true => self.store.list_readable_hashes(name.key, OFFERED_BASE_COUNT),
+                    false => self
+                        .store
                         .get_set()
                         .list_recent_hashes(name.key, OFFERED_BASE_COUNT)
                         .unwrap_or_default(),
-                );
+                });
             }
             bases.retain(|&base| base != name.content.hash);
             earlier_ids.insert(name.get_id());

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::foreign_slots::ForeignSlots;
 use super::name::{ContentId, ContentName};
+use super::promotion::Promotions;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
 use crate::rpc::{Failure, Outcome, Request, Rpc, View};
@@ -90,9 +91,13 @@ impl Request for PreloadBase {
             Some(_) => JobContext::from_class(JobClass::Repair),
             None => JobContext::get_current(),
         };
+        if user.is_some() {
+            holder.store.record_use((key, hash));
+        }
         let Some(guard) = holder.preloads.begin_preload((key, hash), user) else { return Ok(()) };
         holder.executor.clone().spawn_task(async move {
             let preload = move |holder: &Holder| {
+                holder.promote_spare((key, hash));
                 let _ = holder.store.access_content((key, hash), |store| match base_use {
                     BaseUse::Rebuild => store.prepare_base(key, hash),
                     BaseUse::Checksum => store.prepare_links(key, hash),
@@ -135,13 +140,15 @@ pub(crate) struct Holder {
     /// Identifies one start of the content store. A recovery or a change of disks counts as one.
     #[new(value = "executor.generate_random().into()")]
     incarnation: AtomicU64,
-    executor: Arc<Executor>,
+    pub(super) executor: Arc<Executor>,
     rpc: Arc<Rpc>,
-    store: Arc<ContentDisks>,
+    pub(super) store: Arc<ContentDisks>,
     foreign_slots: Arc<ForeignSlots>,
     terms: Arc<Terms>,
     #[new(default)]
     preloads: Preloads,
+    #[new(default)]
+    pub(super) promotions: Promotions,
 }
 
 impl Holder {
@@ -223,9 +230,7 @@ impl Holder {
     pub(crate) fn preload_version(&self, version: &Version, user: &str) {
         let (view, Entry { storage_key, content, .. }) = (&self.rpc.get_view(), &version.entry);
         let (key, Some(base)) = (*storage_key, *content) else { return };
-        // Without the local owner, the other sites will rebuild the edit.
-        let remote_use = if view.is_owner_down(key) { BaseUse::Rebuild } else { BaseUse::Checksum };
-        let other_sites = view.get_other_active_sites().map(|site| (site, remote_use));
+        let other_sites = view.get_other_active_sites().map(|site| (site, BaseUse::Checksum));
         for (site, base_use) in other_sites.chain([(view.get_site(), BaseUse::Rebuild)]) {
             let request = PreloadBase { key, base, base_use, user: Some(user.into()) };
             self.request_preload(view, site, request);
@@ -345,6 +350,10 @@ impl Holder {
         encoded: Encoded,
         insert: impl Fn(&ContentStore, InsertRequest) -> deltastore_store::Result<Inserted>,
     ) -> Outcome<()> {
+        // Repair relies only on what it has rebuilt.
+        if let Some(base) = encoded.base.filter(|_| JobContext::get_current_class().is_request()) {
+            self.promote_spare((name.key, base));
+        }
         let request = InsertRequest {
             key: name.key,
             parent: encoded.base.or(name.parent),

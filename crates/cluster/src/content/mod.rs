@@ -12,6 +12,7 @@ mod loss;
 mod name;
 mod parts;
 mod payload;
+mod promotion;
 mod push;
 mod push_priority;
 mod read;
@@ -19,6 +20,8 @@ mod receiver;
 mod registry;
 mod relay;
 mod single_encoding;
+mod spare_receiver;
+mod spare_sender;
 
 pub use chunks::Chunk;
 pub(crate) use chunks::ReadChunk;
@@ -45,3 +48,7 @@ pub use relay::{
     UploadResult, UploadStatus,
 };
 pub use single_encoding::StreamedEncoding;
+pub(crate) use spare_receiver::{
+    SelectMissingLinks, SpareMaintenanceWorker, SpareReceiver, StoreSpares,
+};
+pub(crate) use spare_sender::{SpareSender, SpareSenderWorker};

@@ -99,7 +99,7 @@ impl ContentReader {
                 return outcome;
             }
             let get_bytes = |store: &ContentStore| Ok(store.get_read_bytes());
-            let byte_count = self.store.access_content(name.get_id(), get_bytes)?;
+            let byte_count = self.store.access_readable(name.get_id(), get_bytes)?;
             if std::mem::replace(&mut read_bytes, byte_count) != byte_count {
                 report_progress();
             }
@@ -111,7 +111,7 @@ impl ContentReader {
         name: ContentName,
         job: impl Fn(&ContentStore) -> deltastore_store::Result<T> + Send + 'static,
     ) -> Outcome<T> {
-        let access = move |reader: &Self| reader.store.access_content(name.get_id(), job);
+        let access = move |reader: &Self| reader.store.access_readable(name.get_id(), job);
         self.executor.run_job(self, self.executor.is_short_content(name.content.size), access).await
     }
 }

@@ -242,7 +242,7 @@ impl Payloads {
     }
 
     /// Returns the chunks of a payload of node `name`, in order.
-    fn stream_chunks(
+    pub(super) fn stream_chunks(
         self: &Arc<Self>,
         name: &Name,
         handle: u64,

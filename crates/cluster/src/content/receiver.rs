@@ -238,6 +238,7 @@ impl PushReceiver {
 
     fn begin_encoding(&self, plan: PushPlan, prefix: &[u8]) -> Outcome<IncomingEncoding> {
         let (PushPlan { key, base, size, upload, .. }, count) = (plan, self.task_count.get_sum());
+        base.inspect(|&base| self.holder.promote_spare((key, base)));
         if count > PUSH_COUNT_MAX || upload.is_some() && !self.is_forwarded(plan, prefix)? {
             return Err(Failure::Absent);
         }

@@ -19,7 +19,6 @@ pub(crate) struct ContentDisk {
     pub id: Option<u64>,
     pub store: Arc<Storage<ContentStore>>,
     /// The volume of the store's log. Its calls have no timeout, unlike those of `directory`.
-    #[allow(dead_code, reason = "derived data is added next")]
     pub volume: Arc<SharedVolume>,
     /// Does not wait for a content disk, which may hang.
     read_free_bytes: Box<dyn Fn() -> u64 + Send + Sync>,

@@ -7,8 +7,10 @@ mod label;
 mod placement;
 mod registry;
 mod set;
+mod spare_files;
+mod spares;
 mod supervisor;
-#[allow(dead_code, reason = "derived data is added next")]
+mod uses;
 mod volume;
 mod watchdog;
 
@@ -17,6 +19,7 @@ pub(crate) use label::format_former_keys_name;
 pub use label::is_disk_label;
 pub(crate) use registry::ContentDisks;
 pub(crate) use set::DiskSet;
+pub(crate) use spares::{SpareStore, Spares};
 pub use supervisor::ContentDirectory;
 pub(crate) use supervisor::DiskSupervisor;
 #[allow(unused_imports, reason = "derived data is added next")]

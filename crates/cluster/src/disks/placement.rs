@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use deltastore_model::{ContentHash, StorageKey};
+use deltastore_scheduler::JobContext;
 use deltastore_store::{
     BlobWriter, ContentInput, ContentStore, Encoded, InsertRequest, Inserted, Result,
 };
@@ -113,6 +114,10 @@ impl ContentDisks {
                 .and_then(|()| disk.access_contents(|store| insert(store, request.clone())));
             match outcome {
                 Err(full @ Failure::Full(_)) => failure = Some(full),
+                Ok(inserted) if JobContext::get_current_class().is_request() => {
+                    self.record_use((key, inserted.content.hash));
+                    return Ok(inserted);
+                }
                 outcome => return outcome,
             }
         }

@@ -11,6 +11,8 @@ use parking_lot::RwLock;
 
 use super::disk::ContentDisk;
 use super::set::DiskSet;
+use super::spares::{SpareStore, Spares};
+use super::uses::ContentUses;
 use crate::rpc::{Failure, Outcome};
 use crate::storage::StoreObserver;
 
@@ -42,13 +44,16 @@ pub(crate) struct ContentDisks {
     pub(super) node_name: Name,
     /// The store in the data directory, which is the only one without content directories.
     pub data_disk: Arc<ContentDisk>,
+    pub spares: Arc<Spares>,
+    pub uses: ContentUses,
     state: RwLock<State>,
 }
 
 impl ContentDisks {
-    pub fn new(node_name: Name, data_disk: Arc<ContentDisk>) -> Self {
+    pub fn new(node_name: Name, data_disk: Arc<ContentDisk>, spares: Arc<Spares>) -> Self {
         let set = Arc::new(DiskSet { disks: vec![data_disk.clone()], has_directories: false });
-        Self { node_name, data_disk, state: State { directories: BTreeMap::new(), set }.into() }
+        let state = State { directories: BTreeMap::new(), set }.into();
+        Self { node_name, data_disk, spares, uses: ContentUses::default(), state }
     }
 
     /// The observers are told of each recovery, and of each disk that enters or leaves service.
@@ -72,6 +77,44 @@ impl ContentDisks {
         operation: impl FnOnce(&ContentStore) -> Result<T>,
     ) -> Outcome<T> {
         self.get_set().find_disk(key, hash).access_contents(operation)
+    }
+
+    /// Like `access_content`, for a reader, whom a spare copy serves too.
+    pub fn access_readable<T>(
+        &self,
+        id: (StorageKey, ContentHash),
+        operation: impl FnOnce(&ContentStore) -> Result<T>,
+    ) -> Outcome<T> {
+        match self.find_only_spare(id) {
+            Some(spare) => spare.disk.access_contents(operation),
+            None => self.access_content(id, operation),
+        }
+    }
+
+    /// Returns the store of spare copies if it has a content that no disk has intact.
+    pub fn find_only_spare(
+        &self,
+        id @ (key, hash): (StorageKey, ContentHash),
+    ) -> Option<Arc<SpareStore>> {
+        self.spares
+            .find_content(id)
+            .filter(|_| !self.get_set().find_disk(key, hash).has_content(key, hash))
+    }
+
+    /// Like `DiskSet::list_recent_hashes`, and falls back on the spare copies.
+    pub fn list_readable_hashes(&self, key: StorageKey, limit: usize) -> Vec<ContentHash> {
+        let hashes = self.get_set().list_recent_hashes(key, limit).unwrap_or_default();
+        match self.spares.find_key(key).filter(|_| hashes.is_empty()) {
+            Some(spare) => spare.disk.store.list_recent_hashes(key, limit).unwrap_or_default(),
+            None => hashes,
+        }
+    }
+
+    /// Asks for a spare copy of the chain of a content, if this node owns it.
+    pub fn record_use(&self, id: (StorageKey, ContentHash)) {
+        if self.spares.is_enabled() {
+            self.uses.add_content(id);
+        }
     }
 
     /// Converts the result of an operation on a blob or a spool, which uses no index.

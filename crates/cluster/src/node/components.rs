@@ -18,10 +18,12 @@ use crate::catalog_check::CatalogChecker;
 use crate::consensus::{Consensus, LayoutFile, Proposer, StoredMembership, WriteLayout};
 use crate::content::{
     ContentReader, ExpiryWorker, Exporter, Fallback, Fetcher, ForeignSlots, Holder, Payloads,
-    PushReceiver, PushSender, UploadRelay,
+    PushReceiver, PushSender, SpareReceiver, SpareSender, UploadRelay,
 };
 use crate::depot_log::DepotLog;
-use crate::disks::{ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor, SharedVolume};
+use crate::disks::{
+    ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor, SharedVolume, Spares,
+};
 use crate::executor::{Executor, JobQueues};
 use crate::history::{History, derive_flag_files};
 use crate::inspect::Inspector;
@@ -100,7 +102,11 @@ define_components! {
         // What every other component builds on: calls, stores, readiness and epochs.
         executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
         catalog: Storage<Catalog> = [executor, name], stores.catalog;
-        store: ContentDisks = [name], create_data_disk(&executor, options, &volume, stores.content);
+        data_disk: ContentDisk = [], None,
+            Storage::new(executor.clone(), name.clone(), stores.content).into(),
+            volume.clone(), create_free_bytes_reader(disk.clone()), settings.get_reserved_free_bytes();
+        spares: Spares = [executor, data_disk], settings, &stores.file_names;
+        store: ContentDisks = [name, data_disk, spares];
         history: History = [catalog, disk, name], stores.view.layout.clone(), &stores.file_names;
         rpc: Rpc = [executor, history], network, name.clone(), stores.site_name,
             stores.view.find_peer(name).map(|own| own.address.clone()), stores.view.clone();
@@ -132,6 +138,8 @@ define_components! {
         fetcher: Fetcher = [executor, rpc, store, holder, payloads, exporter, push_receiver];
         fallback: Fallback = [rpc, store, holder, fetcher];
         content_reader: ContentReader = [executor, rpc, store, purged, payloads, fallback];
+        spare_sender: SpareSender = [executor, rpc, store, payloads];
+        spare_receiver: SpareReceiver = [executor, store, purged, payloads];
         upload_relay: UploadRelay = [rpc, payloads];
 
         // Finding and replacing missing, misplaced and damaged contents.
@@ -203,16 +211,8 @@ impl Stores {
     }
 }
 
-fn create_data_disk(
-    executor: &Arc<Executor>,
-    options: &NodeOptions,
-    volume: &Arc<SharedVolume>,
-    store: ContentStore,
-) -> Arc<ContentDisk> {
-    let store = Arc::new(Storage::new(executor.clone(), options.name.clone(), store));
-    let (disk, free_bytes_min) = (volume.clone(), options.settings.get_reserved_free_bytes());
-    let read_free_bytes = Box::new(move || disk.get_new_file_bytes().unwrap_or(0));
-    Arc::new(ContentDisk::new(None, store, volume.clone(), read_free_bytes, free_bytes_min))
+fn create_free_bytes_reader(disk: Arc<dyn Disk>) -> Box<dyn Fn() -> u64 + Send + Sync> {
+    Box::new(move || disk.get_new_file_bytes().unwrap_or(0))
 }
 
 fn open_stores(

@@ -19,7 +19,7 @@ use crate::consensus::CastVote;
 use crate::content::{
     AnnounceLoss, CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature,
     HashPart, PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
-    SelectAbsent, SelectHeldKeys,
+    SelectAbsent, SelectHeldKeys, SelectMissingLinks, StoreSpares,
 };
 use crate::depot_log::{
     CheckBranch, ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches,
@@ -123,6 +123,8 @@ define_request_kinds! {
     146 => IsRebuilding at follower,
     147 => SelectHeldKeys at exporter,
     148 => AnnounceLoss at content_reader,
+    165 => SelectMissingLinks at spare_receiver,
+    166 => StoreSpares at spare_receiver,
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
     52 => MeasureLoad at membership,

@@ -10,7 +10,7 @@ use super::components::{Node, NodeOptions};
 use super::disks::start_disk_workers;
 use crate::audit::PassKind;
 use crate::consensus::LayoutFileWorker;
-use crate::content::ExpiryWorker;
+use crate::content::{ExpiryWorker, SpareMaintenanceWorker, SpareSenderWorker};
 use crate::depot_log::NumberingWorker;
 use crate::disks::SharedVolume;
 use crate::membership::MembershipWorker;
@@ -97,6 +97,8 @@ impl Node {
             holder.clone(),
             missing.clone(),
         ));
+        workers.start_worker(SpareSenderWorker::new(self.spare_sender.clone()));
+        workers.start_worker(SpareMaintenanceWorker::new(self.spare_receiver.clone()));
         workers.start_worker(DamageWorker::new(damage.clone()));
         workers.start_worker(FetchReviewWorker::new(damage.clone()));
         workers.start_worker(DeferredRebuildWorker::new(

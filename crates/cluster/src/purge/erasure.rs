@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::content::{ExpiryWorker, Holder};
-use crate::disks::{ContentDisk, ContentDisks};
+use crate::disks::{ContentDisk, ContentDisks, SpareStore, Spares};
 use crate::executor::Executor;
 use crate::history::History;
 use crate::purged_contents::PurgedContents;
@@ -73,6 +73,19 @@ impl Eraser {
         if incarnation == self.holder.get_incarnation() { count } else { 0 }
     }
 
+    /// Drops the spare copies of the keys of `contents`, so that no dependant has to be stored again.
+    async fn erase_spares(&self, contents: &BTreeMap<StorageKey, Vec<ContentHash>>) {
+        let Some(spare) = self.store.spares.get_store() else { return };
+        let keys = Vec::from_iter(contents.keys().copied());
+        let drop_keys =
+            |spare: &SpareStore| keys.into_iter().try_for_each(|key| spare.drop_key(key));
+        if self.executor.run_job(&spare, false, drop_keys).await.is_err()
+            || erase_disk(&spare.disk, self.history.clone(), contents).await.is_err()
+        {
+            self.executor.run_job(&self.store.spares, false, Spares::discard_store).await;
+        }
+    }
+
     async fn erase_contents(&self) -> Outcome<()> {
         let (incarnation, erased_count) = (self.holder.get_incarnation(), self.get_erased_count());
         let ids = self.purged.list_durable(erased_count);
@@ -97,6 +110,8 @@ impl Eraser {
                 }
             });
         }
+        // The spare copies go first, since they may have the space that the others need.
+        self.erase_spares(&contents).await;
         join_all(erasures).await.into_iter().collect::<Outcome<()>>()?;
         // This makes their receivers' spools idle.
         self.transfers.cancel_transfers(&ids).await;
@@ -110,6 +125,7 @@ impl Eraser {
             contents.keys().for_each(|&key| store.data_disk.store.get_cache().remove_key(key));
         };
         self.executor.run_job(&self.store, false, remove).await;
+        self.executor.run_job(&self.store.spares, false, Spares::complete_removals).await?;
         if self.store.needs_recovery() {
             return Err(Failure::Restarted);
         }

@@ -495,6 +495,7 @@ impl SaveParticipant {
             }
             Announcement::Unconfirmed(inserted) => unconfirmed.set(offer(inserted, true)),
         };
+        parent.inspect(|&parent| self.holder.promote_spare((key, parent)));
         let origin = if is_final { Origin::IncrementalEncoder } else { Origin::Client };
         let request = InsertRequest { key, parent, expected_hash: hash, input };
         let inserted = self.store.insert_content(request, |store, request| {

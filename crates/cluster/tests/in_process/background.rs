@@ -70,7 +70,7 @@ async fn recompression_keeps_up_with_five_saves_a_second() {
 #[tokio::test(start_paused = true)]
 async fn repair_of_an_old_delta_sends_only_a_delta_over_the_wan() {
     const EXPORT_CONTENTS: u8 = 33;
-    let settings = Settings { scrub_interval_s: 30, ..Settings::default() };
+    let settings = Settings { scrub_interval_s: 30, spare_bytes_max: 0, ..Settings::default() };
     let (fixture, path) = (
         start_configured_cluster(&["a", "b"], settings).await,
         FilePath::parse("depot/a").unwrap(),

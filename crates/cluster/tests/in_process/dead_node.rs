@@ -1,4 +1,4 @@
-//! What crosses the WAN while the owner of a file is down, and when it returns.
+//! What crosses the WAN while the owner of a file is down, and when it returns, without spare copies.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,7 +42,7 @@ struct Scenario {
 
 impl Scenario {
     async fn start(site_names: &[&str]) -> Self {
-        let settings = Settings { recompresses: false, ..Settings::default() };
+        let settings = Settings { recompresses: false, spare_bytes_max: 0, ..Settings::default() };
         let fixture = start_cluster_with_cache(site_names, settings).await;
         let (path, origin) = (FilePath::parse("depot/level").unwrap(), fixture.get_node("b1"));
         let mut versions = Vec::new();

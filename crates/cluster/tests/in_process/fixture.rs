@@ -243,6 +243,11 @@ pub async fn start_cluster(site_names: &[&str]) -> Arc<Fixture> {
     start_configured_cluster(site_names, Settings::default()).await
 }
 
+pub async fn start_cluster_without_spares(site_names: &[&str]) -> Arc<Fixture> {
+    start_configured_cluster(site_names, Settings { spare_bytes_max: 0, ..Settings::default() })
+        .await
+}
+
 pub async fn start_configured_cluster(site_names: &[&str], settings: Settings) -> Arc<Fixture> {
     start_cluster_with_cache(site_names, Settings { content_cache_bytes: 0, ..settings }).await
 }

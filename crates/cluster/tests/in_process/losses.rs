@@ -9,7 +9,7 @@ use deltastore_store::ContentInput;
 use tokio::time::sleep;
 
 use crate::fixture::{
-    Fixture, create_header, save_content, start_cluster, start_configured_cluster,
+    Fixture, create_header, save_content, start_cluster_without_spares, start_configured_cluster,
 };
 use crate::rebuild::EXPORT_CONTENTS;
 
@@ -20,7 +20,7 @@ async fn find_read_error(fixture: &Fixture, version: &Version) -> Option<ErrorCo
 
 #[tokio::test(start_paused = true)]
 async fn content_is_lost_only_while_every_node_says_that_it_has_no_copy() {
-    let fixture = start_cluster(&["a", "b"]).await;
+    let fixture = start_cluster_without_spares(&["a", "b"]).await;
     let (path, content) = (FilePath::parse("depot/file").unwrap(), b"content".to_vec());
     let version = save_content(&fixture.get_node("a1"), &path, &[], content.clone()).await.unwrap();
     let layout = fixture.get_node("a1").get_layout();
@@ -78,7 +78,8 @@ async fn contents_with_one_copy_are_repaired_before_those_with_two() {
     const SINGLE_COUNT: usize = 20;
     // A single copy has one byte more, so the remainder of the fetched bytes counts them.
     const SIZE: usize = 5000;
-    let settings = Settings { repair_queue_length: 1000, ..Settings::default() };
+    let settings =
+        Settings { repair_queue_length: 1000, spare_bytes_max: 0, ..Settings::default() };
     let fixture = start_configured_cluster(&["a", "b", "c"], settings).await;
     let layout = fixture.get_node("a1").get_layout();
     let list_files = |is_single: bool, size| {

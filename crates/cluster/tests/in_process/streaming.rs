@@ -14,7 +14,8 @@ use rand::{RngCore, SeedableRng};
 use tokio::time::sleep;
 
 use crate::fixture::{
-    Fixture, RequestFault, create_header, create_plan, save_content, save_source, start_cluster,
+    Fixture, RequestFault, create_header, create_plan, save_content, save_source,
+    start_cluster_without_spares,
 };
 
 const SIZE: usize = 12 << 20;
@@ -55,7 +56,7 @@ struct Setup {
 
 impl Setup {
     async fn start() -> Self {
-        let fixture = start_cluster(&["a", "b"]).await;
+        let fixture = start_cluster_without_spares(&["a", "b"]).await;
         let (path, layout) =
             (FilePath::parse("depot/a").unwrap(), fixture.get_node("a1").get_layout());
         let [local_holder, remote_holder] = [0, 1].map(|index| {

@@ -57,6 +57,9 @@ pub struct StatusReply {
     pub layout_file_error: Option<String>,
     pub content_bytes: u64,
     pub metadata_bytes: u64,
+    /// The files of the spare copies of other nodes' chains. They count as free, since saves take their space.
+    #[serde(default)]
+    pub spare_bytes: u64,
     /// The size of the stored contents as full copies.
     pub logical_bytes: u64,
     pub free_bytes: u64,

@@ -1,4 +1,4 @@
-//! Saves and reads of a large file while its owner at site a is down.
+//! Saves and reads of a large file while its owner at site a is down, and no node has a spare copy.
 
 use deltastore_model::Version;
 use deltastore_simulation::World;
@@ -7,33 +7,38 @@ use futures::future::join_all;
 
 use crate::support::*;
 
-const SIZE: usize = 1_200_000;
+pub const SIZE: usize = 1_200_000;
 const SITES: [&str; 3] = ["a", "b", "c"];
 
-struct EditedFile {
-    content: Vec<u8>,
-    head: Version,
+pub struct EditedFile {
+    pub content: Vec<u8>,
+    pub head: Version,
 }
 
 impl EditedFile {
-    /// Saves the first version, and then stops its owner at site a.
-    async fn save_and_stop_owner(world: &World) -> Self {
+    pub async fn save_first_version(world: &World) -> Self {
         let content = draw_bytes(SIZE);
         let head = retry_save(world, "b1", &create_intent(world, None, content.clone())).await;
-        world.wait_until_settled().await;
-        list_holders(world, "a")[0].switch_off();
-        sleep_ms(3000).await;
         Self { content, head }
     }
 
-    async fn save_edit(&mut self, world: &World, node: &str) {
+    /// Saves the first version, and then stops its owner at site a.
+    async fn save_and_stop_owner(world: &World) -> Self {
+        let file = Self::save_first_version(world).await;
+        world.wait_until_settled().await;
+        list_holders(world, "a")[0].switch_off();
+        sleep_ms(3000).await;
+        file
+    }
+
+    pub async fn save_edit(&mut self, world: &World, node: &str) {
         self.content[draw_in(0..SIZE - 100)..][..100].copy_from_slice(&draw_bytes(100));
         let intent = create_intent(world, Some(&self.head), self.content.clone());
         self.head = retry_save(world, node, &intent).await;
     }
 
     /// Saves an edit as a delta at site a, in one attempt.
-    async fn save_delta(&mut self, world: &World, stages: bool) {
+    pub async fn save_delta(&mut self, world: &World, stages: bool) {
         let base = self.content.clone();
         self.content[draw_in(0..SIZE - 100)..][..100].copy_from_slice(&draw_bytes(100));
         let delta = compute_delta(&base, &self.content);
@@ -46,7 +51,7 @@ impl EditedFile {
         world.find_durable_sites(std::slice::from_ref(&self.head)).len()
     }
 
-    async fn check_reads(&self, world: &World) {
+    pub async fn check_reads(&self, world: &World) {
         let holders = list_holders(world, "a");
         let reads = holders[1..].iter().map(|machine| world.read_version(machine, self.head.id));
         for result in join_all(reads).await {
@@ -56,16 +61,20 @@ impl EditedFile {
 }
 
 /// Returns the WAN bytes of `action`, in percent of the file's size.
-async fn measure_wan_percent(world: &World, action: impl Future<Output = ()>) -> usize {
+pub async fn measure_wan_percent(world: &World, action: impl Future<Output = ()>) -> usize {
     let start_bytes = count_wan_bytes(world, &SITES);
     action.await;
     sleep_ms(2000).await;
     (count_wan_bytes(world, &SITES) - start_bytes) * 100 / SIZE
 }
 
+fn check_without_spares(node_counts: &[usize], scenario: impl AsyncFn(&World)) {
+    check_configured_scenario(node_counts, |settings| settings.spare_bytes_max = 0, scenario);
+}
+
 #[test]
 fn content_crosses_the_wan_once_until_its_owner_has_returned() {
-    check_scenario(&[3, 1, 1], async |world| {
+    check_without_spares(&[3, 1, 1], async |world| {
         let mut file = EditedFile::save_and_stop_owner(world).await;
         let holders = list_holders(world, "a");
         let restart = async {
@@ -87,7 +96,7 @@ fn content_crosses_the_wan_once_until_its_owner_has_returned() {
 #[test]
 fn delta_is_readable_at_its_site_when_that_is_cut_off_after_the_save() {
     for stages in [false, true] {
-        check_scenario(&[3, 1, 1], async |world| {
+        check_without_spares(&[3, 1, 1], async |world| {
             let mut file = EditedFile::save_and_stop_owner(world).await;
             file.save_delta(world, stages).await;
             let _isolation = isolate_site(world, "a");
@@ -99,7 +108,7 @@ fn delta_is_readable_at_its_site_when_that_is_cut_off_after_the_save() {
 
 #[test]
 fn delta_is_saved_when_the_third_site_is_cut_just_before() {
-    check_scenario(&[3, 1, 1], async |world| {
+    check_without_spares(&[3, 1, 1], async |world| {
         let mut file = EditedFile::save_and_stop_owner(world).await;
         let _isolation = isolate_site(world, "c");
         file.save_delta(world, false).await;
@@ -111,7 +120,7 @@ fn delta_is_saved_when_the_third_site_is_cut_just_before() {
 /// Site c looks reachable when the save begins, so site a first declines to fetch a snapshot.
 #[test]
 fn save_falls_back_on_the_site_without_an_owner_when_the_third_is_cut() {
-    check_scenario(&[3, 1, 1], async |world| {
+    check_without_spares(&[3, 1, 1], async |world| {
         let mut file = EditedFile::save_and_stop_owner(world).await;
         let _isolation = isolate_site(world, "c");
         file.content[0] ^= 1;
@@ -125,7 +134,7 @@ fn save_falls_back_on_the_site_without_an_owner_when_the_third_is_cut() {
 
 #[test]
 fn crash_of_the_fallback_holder_during_its_fetch_fails_no_read() {
-    check_scenario(&[3, 1, 1], async |world| {
+    check_without_spares(&[3, 1, 1], async |world| {
         world.set_wan_delay_ms(40);
         let file = EditedFile::save_and_stop_owner(world).await;
         let holders = list_holders(world, "a");
@@ -141,7 +150,7 @@ fn crash_of_the_fallback_holder_during_its_fetch_fails_no_read() {
 
 #[test]
 fn edit_is_saved_at_a_fallback_holder_while_the_third_site_is_full() {
-    check_scenario(&[3, 1, 3], async |world| {
+    check_without_spares(&[3, 1, 3], async |world| {
         let mut file = EditedFile::save_and_stop_owner(world).await;
         let machines = world.list_site_machines("c");
         machines.iter().for_each(|machine| machine.disk.set_capacity(Some(0)));

@@ -16,6 +16,7 @@ mod purges;
 mod quorums;
 mod repair;
 mod round_trips;
+mod spares;
 mod support;
 
 use std::sync::Arc;

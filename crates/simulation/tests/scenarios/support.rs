@@ -4,19 +4,28 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use deltastore_cluster::Settings;
 use deltastore_delta::{EncodeOptions, encode_delta};
 use deltastore_model::{FilePath, Result, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_long_paths};
 use deltastore_simulation::{
-    Block, Envelope, Intent, IntentEntry, IntentOptions, Machine, World, run_scenario,
+    Block, Envelope, Intent, IntentEntry, IntentOptions, Machine, World, run_configured,
 };
 use tokio::time::sleep;
 
 const SEED_COUNT: u64 = 6;
 
 pub fn check_scenario(node_counts: &[usize], scenario: impl AsyncFn(&World)) {
+    check_configured_scenario(node_counts, |_| {}, scenario);
+}
+
+pub fn check_configured_scenario(
+    node_counts: &[usize],
+    configure: impl Fn(&mut Settings),
+    scenario: impl AsyncFn(&World),
+) {
     for seed in 0..SEED_COUNT {
-        let report = run_scenario(seed, node_counts, async |world| {
+        let report = run_configured(seed, node_counts, &configure, async |world| {
             world.wait_until_settled().await;
             scenario(&world).await;
         });

@@ -73,6 +73,10 @@ pub struct StoredChain {
 }
 
 impl StoredChain {
+    pub fn create_empty(epoch: u64) -> Self {
+        Self { epoch, ..Default::default() }
+    }
+
     pub fn get_content(&self, link_index: usize) -> Content {
         self.entries[link_index].get_content()
     }
@@ -158,7 +162,7 @@ impl ContentStore {
         mut operation: impl FnMut(&StoredChain) -> Result<T>,
     ) -> Result<T> {
         for _ in 0..ATTEMPT_COUNT_MAX {
-            let mut chain = StoredChain { epoch: self.storage.get_epoch(), ..Default::default() };
+            let mut chain = StoredChain::create_empty(self.storage.get_epoch());
             self.find_entries(key, hash, &mut chain.entries)?;
             match self.load_links(&mut chain).and_then(|()| operation(&chain)) {
                 Err(error) if is_damage(&error) => {
@@ -199,7 +203,7 @@ impl ContentStore {
         key: StorageKey,
         hash: ContentHash,
     ) -> Result<StoredChain> {
-        let mut chain = StoredChain { epoch: self.storage.get_epoch(), ..Default::default() };
+        let mut chain = StoredChain::create_empty(self.storage.get_epoch());
         self.find_entries(key, hash, &mut chain.entries)?;
         let has_snapshot = chain.entries.last().is_some_and(|last| last.header.base.is_none());
         if !has_snapshot || self.has_damaged_link(&chain) {

@@ -6,7 +6,7 @@ use deltastore_model::{Content, ContentHash, StorageKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::chain::compute_work_limit;
+use super::chain::{StoredChain, compute_work_limit};
 use super::damage::is_damage;
 use super::input::Input;
 use super::record::{ContentId, Entry, Flags, encode_value};
@@ -14,9 +14,10 @@ use super::staging::{Base, Precondition, StagedEncoding};
 use super::tokens::admits_token_delta;
 use super::unfolded::exceeds_work_limit;
 use super::{ContentStore, InsertRequest, Inserted};
-use crate::{Result, StoreError};
+use crate::{Blob, Result, StoreError};
 
-/// States that a node has rebuilt a content from a client's delta, and matched its hash.
+/// States that a node has rebuilt a content from a client's delta, and matched its hash. `link_copy`
+/// also confirms stored links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation {
     subject: Subject,
@@ -28,17 +29,20 @@ pub struct Confirmation {
 struct Subject {
     /// The BLAKE3 hash and the length of the delta.
     delta: Content,
-    base: ContentHash,
+    /// `None` for a snapshot.
+    base: Option<ContentHash>,
     content: Content,
 }
 
 impl Subject {
-    fn describe_delta(staged: &StagedEncoding, base: Base, hash: ContentHash) -> Result<Self> {
-        let base = base.chain.get_content(base.link_index).hash;
-        let delta =
-            Content { hash: compute_hash(&staged.blob)?.into(), size: staged.blob.get_length() };
-        let content = Content { hash, size: staged.encoding.get_target_size() };
+    fn describe_blob(blob: &Blob, base: Option<ContentHash>, content: Content) -> Result<Self> {
+        let delta = Content { hash: compute_hash(blob)?.into(), size: blob.get_length() };
         Ok(Self { delta, base, content })
+    }
+
+    fn describe_delta(staged: &StagedEncoding, hash: ContentHash) -> Result<Self> {
+        let content = Content { hash, size: staged.encoding.get_target_size() };
+        Self::describe_blob(&staged.blob, staged.get_encoded().base, content)
     }
 }
 
@@ -46,7 +50,22 @@ impl Confirmation {
     /// The result is valid once `staged`, a delta against `base`, has been rebuilt to `hash`.
     pub(super) fn prepare(staged: &StagedEncoding, base: Base, hash: ContentHash) -> Result<Self> {
         let links_digest = compute_links_digest(&base.chain.entries[base.link_index..]);
-        Ok(Self { subject: Subject::describe_delta(staged, base, hash)?, links_digest })
+        Ok(Self { subject: Subject::describe_delta(staged, hash)?, links_digest })
+    }
+
+    /// `blob` is the checked encoding of the first of `entries`, a chain.
+    pub(super) fn confirm_stored_link(entries: &[Entry], blob: &Blob) -> Result<Self> {
+        let base = entries.get(1).map(|base| base.get_content().hash);
+        let subject = Subject::describe_blob(blob, base, entries[0].get_content())?;
+        Ok(Self { subject, links_digest: compute_links_digest(&entries[1..]) })
+    }
+
+    pub fn get_content(&self) -> Content {
+        self.subject.content
+    }
+
+    pub(super) fn get_base(&self) -> Option<ContentHash> {
+        self.subject.base
     }
 }
 
@@ -67,6 +86,13 @@ pub struct CheckedBase {
     epoch: u64,
 }
 
+/// Whether an insert without a rebuild checksums the stored links of its base.
+#[derive(Clone, Copy)]
+pub(super) enum BaseCheck<'a> {
+    Required(Option<&'a CheckedBase>),
+    Skipped,
+}
+
 impl ContentStore {
     /// Does the longest part of `insert_confirmed` while the confirming node still rebuilds the content.
     pub fn check_base(&self, key: StorageKey, hash: ContentHash) -> Result<CheckedBase> {
@@ -83,8 +109,19 @@ impl ContentStore {
         confirmation: Confirmation,
         checked_base: Option<&CheckedBase>,
     ) -> Result<Inserted> {
+        let flags = Flags { is_confirmed: true, is_deferred: true, ..Flags::default() };
+        self.insert_or_rebuild(request, confirmation, BaseCheck::Required(checked_base), flags)
+    }
+
+    pub(super) fn insert_or_rebuild(
+        &self,
+        request: InsertRequest,
+        confirmation: Confirmation,
+        base_check: BaseCheck,
+        flags: Flags,
+    ) -> Result<Inserted> {
         let _operation = self.drops.begin_operation(request.key);
-        match self.attempt_confirmed_insert(&request, confirmation, checked_base) {
+        match self.attempt_confirmed_insert(&request, confirmation, base_check, flags) {
             Ok(Some(inserted)) => Ok(inserted),
             Err(error) if !is_damage(&error) && !exceeds_work_limit(&error) => Err(error),
             // The rebuild finds the cause, and records damage.
@@ -93,11 +130,12 @@ impl ContentStore {
     }
 
     /// Returns `None` if the content needs a rebuild here.
-    fn attempt_confirmed_insert(
+    pub(super) fn attempt_confirmed_insert(
         &self,
         request: &InsertRequest,
         confirmation: Confirmation,
-        checked_base: Option<&CheckedBase>,
+        base_check: BaseCheck,
+        flags: Flags,
     ) -> Result<Option<Inserted>> {
         let (Input::Received(received), Some(hash)) =
             (Input::open(&request.input)?, request.expected_hash)
@@ -105,42 +143,44 @@ impl ContentStore {
             return Ok(None);
         };
         let id = ContentId::new(request.key, hash);
-        let Some(base_hash) = received.base else { return Ok(None) };
         // Stored deltas may depend on a content that has, or had, a record.
         if self.storage.get_index_value(id)?.is_some() {
             return Ok(None);
         }
-        let mut chain = self.find_base_links(request.key, base_hash)?;
+        let mut chain = match received.base {
+            Some(base_hash) => self.find_base_links(request.key, base_hash)?,
+            None => StoredChain::create_empty(self.storage.get_epoch()),
+        };
         let is_work_known = compute_links_digest(&chain.entries) == confirmation.links_digest;
-        if !is_work_known {
+        if let Some(base_hash) = received.base.filter(|_| !is_work_known) {
             chain = self.load_base_chain(request.key, base_hash)?.ok_or(StoreError::MissingBase)?;
         }
-        let (base, encoding) = (Base { chain: &chain, link_index: 0 }, received.encoding);
+        let (base, encoding) =
+            (received.base.map(|_| Base { chain: &chain, link_index: 0 }), received.encoding);
         let (blob, epoch) = (received.blob.clone(), chain.epoch);
-        let staged = StagedEncoding {
-            base: Some(base),
-            blob,
-            encoding,
-            is_verified: false,
-            is_from_client: false,
-        };
-        if !staged.fits_on_base() || !is_work_known && !is_within_work_limits(&staged, base)? {
+        let staged =
+            StagedEncoding { base, blob, encoding, is_verified: false, is_from_client: false };
+        if let Some(base) = base
+            && (!staged.fits_on_base() || !is_work_known && !is_within_work_limits(&staged, base)?)
+        {
             return Ok(None);
         }
         let (staged, attachment) = self.localize_encoding(staged)?;
-        if Subject::describe_delta(&staged, base, hash)? != confirmation.subject {
+        if Subject::describe_delta(&staged, hash)? != confirmation.subject {
             return Ok(None);
         }
         // The delta may have changed in the confirming node's memory between its rebuild and its hash.
         staged.encoding.verify_checksums()?;
         let is_current =
             |checked: &CheckedBase| (checked.epoch, &checked.entries) == (epoch, &chain.entries);
-        if !chain.is_checked() && !checked_base.is_some_and(is_current) {
+        if let BaseCheck::Required(checked_base) = base_check
+            && !chain.is_checked()
+            && !checked_base.is_some_and(is_current)
+        {
             self.check_links(&chain)?;
         }
         let (content, precondition) =
             (confirmation.subject.content, Precondition { epoch, previous: None });
-        let flags = Flags { is_confirmed: true, is_deferred: true, ..Flags::default() };
         let entry =
             self.append_encoding((id, content), &staged, attachment, precondition, flags)?;
         Ok(entry.map(|_| Inserted { content, transfer: staged.get_encoded(), confirmation: None }))

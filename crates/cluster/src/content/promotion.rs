@@ -1,0 +1,78 @@
+//! Promotion: copying the chain of a spare copy to the ordinary store, before an insert or a receipt
+//! relies on it. The sync before that receipt covers the chain, and the handoff returns it to its owner.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use deltastore_model::StorageKey;
+use deltastore_store::ContentStore;
+use parking_lot::{Condvar, Mutex};
+
+use super::holder::Holder;
+use super::name::{ContentId, ContentName};
+use crate::disks::SpareStore;
+use crate::rpc::Outcome;
+
+/// The keys that are being promoted. A second caller waits for the result of the first.
+#[derive(Default)]
+pub(super) struct Promotions {
+    keys: Mutex<BTreeSet<StorageKey>>,
+    end: Condvar,
+}
+
+impl Promotions {
+    fn run_exclusively<T>(&self, key: StorageKey, promote: impl FnOnce() -> T) -> T {
+        self.end.wait_while(&mut self.keys.lock(), |keys| !keys.insert(key));
+        let result = promote();
+        self.keys.lock().remove(&key);
+        self.end.notify_all();
+        result
+    }
+}
+
+impl Holder {
+    /// Returns whether this node can serve a content to readers, perhaps from a spare copy.
+    pub(crate) fn has_readable_content(&self, id: ContentId) -> bool {
+        self.has_content(id) || self.store.spares.find_content(id).is_some()
+    }
+
+    /// Like `promote_spare`, in a job.
+    pub(crate) async fn run_promotion(self: &Arc<Self>, name: ContentName) {
+        let id = name.get_id();
+        if self.store.find_only_spare(id).is_some() {
+            self.executor
+                .run_queued_job(self, name.content.size, move |holder| holder.promote_spare(id))
+                .await;
+        }
+    }
+
+    /// Stores the content `id` if this node has only a spare copy of it. After a failure, the caller
+    /// finds it absent, as without that copy.
+    pub(crate) fn promote_spare(&self, id: ContentId) {
+        let Some(spare) = self.store.find_only_spare(id) else { return };
+        if self.begin_acknowledgement().is_err() {
+            return;
+        }
+        let outcome = self.promotions.run_exclusively(id.0, || self.copy_links(&spare, id));
+        self.schedule_handoff(id.0);
+        if let Err(failure) = outcome {
+            tracing::debug!(%failure, "a spare copy was not promoted");
+        }
+    }
+
+    fn copy_links(&self, spare: &SpareStore, (key, hash): ContentId) -> Outcome<()> {
+        let links = spare.disk.access_contents(|store| store.list_links(key, hash))?;
+        let held_index = links.iter().rposition(|&(hash, _)| self.has_content((key, hash)));
+        if let Some((base, _)) = held_index.map(|index| links[index]) {
+            self.store.access_content((key, base), |store| store.check_base(key, base))?;
+        }
+        for &(hash, _) in &links[held_index.map_or(0, |index| index + 1)..] {
+            let (blob, confirmation) =
+                spare.disk.access_contents(|store| store.export_link(key, hash))?;
+            let insert =
+                |store: &ContentStore, request| store.insert_promoted_link(request, confirmation);
+            self.store.insert_content(confirmation.create_request(key, blob), insert)?;
+        }
+        Ok(())
+    }
+}
