@@ -54,7 +54,7 @@ pub struct CreateReport {
     /// The contents that the cluster has purged and the backup still holds.
     pub unerased_count: usize,
     pub unreachable_sites: BTreeSet<Name>,
-    /// The versions whose contents an abandoned site lacks. The next run asks for them again.
+    /// The versions whose contents are lost, or absent from an abandoned site. The next run asks for them again.
     pub uncopied_versions: Vec<VersionReference>,
 }
 
@@ -220,7 +220,12 @@ impl Run<'_> {
                 Err(error) if error.get_code() == Some(ErrorCode::Purged) => {
                     return Ok(Copied::Purged((key, hash)));
                 }
-                Err(error) if error.get_code() == Some(ErrorCode::NotFound) => {
+                Err(error)
+                    if matches!(
+                        error.get_code(),
+                        Some(ErrorCode::NotFound | ErrorCode::ContentLost)
+                    ) =>
+                {
                     let path = version.entry.path.to_string();
                     return Ok(Copied::Absent(VersionReference { path, id: version.id }));
                 }

@@ -79,6 +79,24 @@ async def test_content_that_no_site_has_is_a_final_error_and_its_path_is_reporte
         await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=0))
 
 
+async def test_backup_copies_everything_but_a_lost_content_and_names_its_version(tmp_path):
+    async with open_dev(sites=2) as cluster:
+        admin, backup = cluster.nodes[0].client, tmp_path / "backup"
+        lost = await admin.save_file("game/hero", b"lost")
+        await lose_only_content(cluster)
+        child = await admin.save_file("game/hero", b"child", [lost])
+        await admin.save_file("game/other", b"other")
+
+        report = await run_cli(admin, "backup", "create", backup, expected_status=1)
+        assert report["uncopied_versions"] == [{"path": "game/hero", "id": lost["id"]}]
+        assert report["content_count"] == 2
+
+        await admin.save_file("game/hero", b"lost", [child])
+        report = await run_cli(admin, "backup", "create", backup)
+        assert (report["uncopied_versions"], report["content_count"]) == ([], 3)
+        await run_cli(admin, "backup", "verify", backup)
+
+
 def list_copies(directory):
     files = [path for path in directory.rglob("*") if path.is_file()]
     return [path.relative_to(directory) for path in files if path.read_bytes() == b"content"]
