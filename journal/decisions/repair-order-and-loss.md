@@ -35,5 +35,5 @@ it counts each purge until the node has searched its whole log and then waited 1
 | six saving clients | never | 92% | 92% |
 | six saving clients | 3 s | 57% | 93% |
 
-That run had 36 purges and longer logs. Repair was not stuck. The count is unchanged, since tests and scripts wait on it for an erasure;
-`pending_replication - (purged_count - erased_count)` is the part that concerns durability. On a node of 50 TB the search takes days, so the two should be separated.
+That run had 36 purges and longer logs. Repair was not stuck. On a node of 50 TB the search takes days, in which no disk fault would count as ended.
+So the count no longer includes erasures. `cluster status` names them, the metric `deltastore_unerased_contents` counts them, and the tests' waits for convergence now ask for both.

@@ -151,4 +151,5 @@ def read_status(recorder: Recorder, node: Node) -> bool:
     status = reply.parse_json() if reply.status == 200 else {}
     state, pending_count = status.get("state"), status.get("pending_replication")
     recorder.record_reply(reply, "status", state=state, pending_count=pending_count)
-    return state == "ready" and pending_count == 0
+    is_erased = status.get("erased_count") == status.get("purged_count")
+    return state == "ready" and pending_count == 0 and is_erased

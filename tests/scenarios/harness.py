@@ -138,7 +138,9 @@ class Cluster:
         def is_converged():
             statuses = [self.get_status(name) for name in self.nodes]
             return all(
-                status["state"] == "ready" and status["pending_replication"] == 0
+                status["state"] == "ready"
+                and status["pending_replication"] == 0
+                and status["erased_count"] == status["purged_count"]
                 for status in statuses
             )
 

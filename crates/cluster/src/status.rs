@@ -138,7 +138,6 @@ impl StatusReporter {
                 // A content that has left the queue since then has caused another audit.
                 + u64::from(was_audit_pending || self.audit.is_pending())
                 + self.coordinator.get_background_count()
-                + (purged_count - erased_count)
                 + self.handoff.get_pending_count(&view),
             epoch: view.get_epoch(),
             damaged_count,

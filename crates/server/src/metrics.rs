@@ -100,6 +100,11 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
             status.deferred_rebuild_count,
         ),
         ("lost_contents", "Contents of versions that no site has", status.lost_count),
+        (
+            "unerased_contents",
+            "Purged contents yet to erase",
+            status.purged_count.saturating_sub(status.erased_count),
+        ),
         ("missing_contents", "Contents yet to fetch", status.missing_count),
         (
             "replication_lag_seconds",

@@ -348,7 +348,7 @@ impl World {
         }
     }
 
-    /// Waits until every node of the latest layout is ready and has no pending replication.
+    /// Waits until every node of the latest layout is ready, and has no pending replication or erasure.
     pub async fn wait_until_settled(&self) {
         self.wait_until_clear(|| self.find_unsettled_part()).await;
     }
@@ -367,7 +367,12 @@ impl World {
             return Some(format!("the layout is still changing: {}", describe_layout(&layout)));
         }
         let sites = self.list_sites(|state| state == SiteState::Active);
-        sites.iter().find_map(|site| self.find_unsettled_node(site))
+        let machines = sites.iter().flat_map(|site| self.list_site_machines(site));
+        let mut statuses = machines.filter_map(|machine| machine.get_status());
+        sites.iter().find_map(|site| self.find_unsettled_node(site)).or_else(|| {
+            let status = statuses.find(|status| status.erased_count < status.purged_count)?;
+            Some(format!("node={} has erased_count={}", status.name, status.erased_count))
+        })
     }
 
     pub(crate) fn find_unsettled_node(&self, site: &str) -> Option<String> {

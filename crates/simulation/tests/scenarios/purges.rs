@@ -298,3 +298,19 @@ fn damaged_tombstone_is_written_again_without_a_restart() {
         world.mark_disk_fault();
     });
 }
+
+/// The search of a large log takes days, in which a disk fault must be able to end.
+#[test]
+fn pending_erasure_is_no_pending_replication() {
+    check_scenario(&[1, 1], async |world| {
+        let ((versions, ..), machine) = (save_leak(world, 1).await, world.get_machine("b1"));
+        world.purge_version(&machine, &versions[1]).await.unwrap();
+        let find_obstacle = || {
+            let status = machine.get_status().unwrap();
+            assert_eq!(status.erased_count, 0);
+            let counts = (status.purged_count, status.pending_replication);
+            (counts != (1, 0)).then(|| format!("counts={counts:?}"))
+        };
+        world.wait_until_clear(find_obstacle).await;
+    });
+}
