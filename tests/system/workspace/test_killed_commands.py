@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from cluster import find_binary
-from operations import open_dev, run_cli
+from operations import open_dev, run_cli, save_change
 
 
 async def clone_files(client, workspace, texts):
@@ -41,6 +41,35 @@ async def test_killed_undo_of_an_edited_rename_can_be_repeated(tmp_path):
         await run_cli(client, "undo", change_ids[0], cwd=workspace)
     assert [(workspace / path).read_text() for path in ("a", "sub/b")] == ["1\n2\nthree\n"] * 2
     assert not (workspace / "moved").exists()
+
+
+async def test_clone_that_is_killed_while_files_have_two_names_keeps_later_edits(tmp_path):
+    workspace, files = tmp_path / "workspace", {f"many/{n}": b"%d" % n for n in range(300)}
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+        await clone_files(client, workspace, {"first": ""})
+        await save_change(client, {f"game/{path}": content for path, content in files.items()})
+        wrapper = ["strace", "-f", "-e", "trace=linkat", "-e", "inject=linkat:delay_exit=60s"]
+        variables = {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token}
+        process = await asyncio.create_subprocess_exec(
+            *(*wrapper, find_binary(), "sync"),
+            cwd=workspace,
+            env=os.environ | variables,
+            start_new_session=True,
+        )
+        while not (edited := next(workspace.glob("many/*"), None)):
+            assert process.returncode is None
+            await asyncio.sleep(0.05)
+        os.killpg(process.pid, signal.SIGKILL)
+        await process.wait()
+        assert edited.stat().st_nlink == 2
+        edited.write_bytes(b"edit")
+        await run_cli(client, "sync", cwd=workspace)
+        report = await run_cli(client, "save", "-m", "edit", "--trust-parents", cwd=workspace)
+    edited_path = f"many/{edited.name}"
+    assert [file["path"] for file in report["files"]] == [edited_path]
+    for path, content in (files | {edited_path: b"edit"}).items():
+        assert ((workspace / path).read_bytes(), (workspace / path).stat().st_nlink) == (content, 1)
 
 
 @pytest.mark.parametrize("cause", ["directory", "rename"])

@@ -38,6 +38,9 @@ use crate::working_copy::{
 /// One thread adds at most this many files through one handle of their directory.
 const GROUP_FILE_COUNT_MAX: usize = 32;
 
+/// Fewer files are installed by too few threads to contend.
+const LINKED_FILE_COUNT_MIN: usize = 8 * GROUP_FILE_COUNT_MAX;
+
 pub struct Disk {
     root: PathBuf,
     directory: Directory,
@@ -336,7 +339,8 @@ impl WorkingCopy for Disk {
             let Installation { temporary_path, location, mode, .. } = installation;
             let staged =
                 StagedFile::create(temporary_path.clone(), self.get_storable_mode(location, *mode));
-            (installation, staged)
+            let prefers_link = installations.len() >= LINKED_FILE_COUNT_MIN;
+            (installation, if prefers_link { staged.map(StagedFile::prefer_link) } else { staged })
         });
         let synced = durability::map_syncs(staged, |(installation, staged)| {
             (installation, staged.and_then(|staged| staged.sync_content().map(|()| staged)))

@@ -11,6 +11,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use deltastore_client::{FileStat, Result, remove_temporary_file};
+use deltastore_model::api::CHUNK_BYTES;
 
 use super::platform::Directory;
 use crate::names::{STATE_DIRECTORY, create_temporary_name};
@@ -23,11 +24,17 @@ use crate::working_copy::{LocalFile, WorkingCopy};
 /// `PATH_MAX` of Linux, which refuses a target of this length.
 const LINK_TARGET_BYTES_MAX: u64 = 4096;
 
+/// The download of a file of up to this size always creates its output anew.
+const LINKED_BYTES_MAX: u64 = CHUNK_BYTES;
+
 /// A temporary file in its final form. Dropping it removes whatever has its path then.
 pub struct StagedFile {
     path: PathBuf,
     mode: FileMode,
     stat: FileStat,
+    /// Whether it is added by a hard link. A kill may leave both names, so no download may resume at `path`.
+    #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
+    is_linked: bool,
 }
 
 impl Drop for StagedFile {
@@ -41,7 +48,7 @@ impl Drop for StagedFile {
 impl StagedFile {
     /// Gives `mode` to the regular temporary file `path`.
     pub fn create(path: PathBuf, mode: FileMode) -> io::Result<Self> {
-        let mut staged = Self { path, mode, stat: FileStat::default() };
+        let mut staged = Self { path, mode, stat: FileStat::default(), is_linked: false };
         if mode == FileMode::SymbolicLink {
             staged.rename_aside()?;
             let mut target = Vec::new();
@@ -75,6 +82,12 @@ impl StagedFile {
         drop(output);
         let staged = copied.and(Self::create(path, mode))?;
         staged.sync_content().map(|()| staged)
+    }
+
+    /// Makes a small file cheaper to add beside many others.
+    pub fn prefer_link(mut self) -> Self {
+        self.is_linked = self.stat.size <= LINKED_BYTES_MAX;
+        self
     }
 
     /// Leaves the path of the download, where a later download would write through a link.
@@ -192,7 +205,13 @@ impl Disk {
     ) -> io::Result<()> {
         let (log, inode, path) = (&self.write_log, staged.stat.inode, self.get_path(location));
         let Some(expected) = expected else {
-            let add_file = || directory.add_file(name, &staged.path);
+            let add_file = || {
+                #[cfg(target_os = "linux")]
+                if staged.is_linked {
+                    return directory.add_file_concurrently(name, &staged.path);
+                }
+                directory.add_file(name, &staged.path)
+            };
             log.record_move(location, &staged.path, inode, add_file)?;
             staged.path.clear();
             return Ok(());

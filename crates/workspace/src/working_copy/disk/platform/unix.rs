@@ -160,6 +160,17 @@ impl Directory {
         }
     }
 
+    /// Like `add_file`, with a hard link where the volume has those. Linux renames between directories
+    /// under one lock of the whole volume, and links under that of one directory.
+    #[cfg(target_os = "linux")]
+    pub fn add_file_concurrently(&self, name: &str, source: &Path) -> io::Result<()> {
+        match rustix::fs::linkat(CWD, source, &self.0, name, AtFlags::empty()) {
+            // The file is added even if its temporary name stays.
+            Ok(()) => fs::remove_file(source).or(Ok(())),
+            Err(_) => self.add_file(name, source),
+        }
+    }
+
     pub fn move_file_out(&self, name: &str, destination: &Path) -> io::Result<()> {
         Ok(rustix::fs::renameat(&self.0, name, CWD, destination)?)
     }
