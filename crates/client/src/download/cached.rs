@@ -1,4 +1,4 @@
-//! Downloads that the user's content cache completes, once the site has authorized each version.
+//! Downloads that the user's content cache completes, if the site authorizes each version.
 
 use std::sync::Arc;
 
@@ -78,9 +78,7 @@ impl DownloadSet {
         if size > api::CHUNK_BYTES {
             Spool::remove_files(download);
         }
-        let is_restored = cache.restore_entry(entry, &download.output);
-        self.progress.add_bytes(if is_restored { size } else { 0 });
-        is_restored
+        cache.restore_entry(entry, &download.output)
     }
 }
 
@@ -102,16 +100,30 @@ impl Client {
             return Default::default();
         };
         let versions = Vec::from_iter(hits.iter().map(|hit| &set.downloads[hit.0].version));
-        let lookups = self.look_up_versions(route, &set.window, &versions).await;
+        let (shared_set, shared_cache) = (set.clone(), cache.clone());
+        // The copies take as long as the lookups, and are temporary files until those allow them.
+        let restore_outputs = run_blocking(move || {
+            let restore = |(index, entry): (usize, Entry)| {
+                (index, shared_set.restore_output(&shared_cache, index, &entry), entry)
+            };
+            Vec::from_iter(hits.into_iter().map(restore))
+        });
+        let (hits, lookups) =
+            tokio::join!(restore_outputs, self.look_up_versions(route, &set.window, &versions));
         let set = set.clone();
         run_blocking(move || {
             let (mut restored, mut misses, mut results) = (Vec::new(), Vec::new(), Vec::new());
-            for ((index, entry), lookup) in hits.into_iter().zip(lookups) {
+            for ((index, is_restored, entry), lookup) in hits.into_iter().zip(lookups) {
                 match check_lookup(&cache, &entry, lookup) {
-                    Ok(true) if set.restore_output(&cache, index, &entry) => restored.push(index),
+                    Ok(true) if is_restored => {
+                        set.progress.add_bytes(entry.get_content().size);
+                        restored.push(index);
+                        continue;
+                    }
                     Ok(_) => misses.push(index),
                     Err(error) => results.push((index, Err(error))),
                 }
+                let _ = std::fs::remove_file(&set.downloads[index].output);
             }
             results.extend(set.finish_downloads(&restored));
             (results, misses)
