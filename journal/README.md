@@ -85,6 +85,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A sync costs its difference, and a clone streams](decisions/sync-by-difference.md)
 - [What a sync may assume](decisions/sync-checks.md)
 - [The requests and the waits of one sync](decisions/sync-requests.md)
+- [The stages of a sync and of a clone](decisions/sync-stages.md)
 - [Starting the systemd unit](decisions/systemd-unit.md)
 - [Time slices](decisions/time-slices.md)
 - [Starting a chain of token deltas on a raw first version](decisions/token-chains.md)
@@ -190,6 +191,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`get` failed while its site was receiving the version](bugs/clients/get-behind-slow-transfer.md)
 - [`get -o /dev/stdout` replaced a log](bugs/clients/get-to-descriptor.md)
 - [Messages of `log`, `diff` and `branch create` misled](bugs/clients/misleading-history-output.md)
+- [A mount differed from a clone](bugs/clients/mount-differs-from-clone.md)
 - [`NO_PROXY=*.store.test` bypassed nothing](bugs/clients/no-proxy-wildcard.md)
 - [The command line misread proxy variables](bugs/clients/proxy-variables.md)
 - [`put` used idempotency keys wrongly](bugs/clients/put-keys.md)

@@ -49,7 +49,7 @@ An update of one file took 0.04 s, and one that removed 208,584 files 6.1 s. A l
 
 ## Limits
 
-- A clone spells a directory as most of its files do. That needs the whole subtree, so a mount takes the first file's spelling.
-- Lockable files keep their write bits: nothing can be locked in a mount, and an overlay copies the mode.
+- Spellings and the write bits of lockable files at first differed from a clone's; see [that bug](../bugs/clients/mount-differs-from-clone.md). An overlay copies the mode, so a build must `chmod` such a file, as in a workspace.
+- Passthrough by size cannot give one default for both goals. It is already only for large files; the cost to small ones is the `open` request, which the kernel sends for all files or for none.
 - The first byte of a large file waits for all of it, and for a second pass that computes the checksums.
 - overlayfs allows no change of its lower layer, so it must be unmounted during an update.
