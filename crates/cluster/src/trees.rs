@@ -229,7 +229,7 @@ impl Trees {
                 |peer: Arc<Peer>| self.rpc.call_peer(&view, &peer, HasUnnumbered(depot.into()));
             let replies = self
                 .rpc
-                .gather_quorum(&view, (view.get_site(), partition), FanOut::Minimal, ask)
+                .gather_quorum(&view, (view.get_site(), partition), FanOut::Hedged, ask)
                 .await
                 .ok()?;
             match replies.iter().any(|(_, (has_unnumbered, _))| *has_unnumbered) {

@@ -133,7 +133,7 @@ impl CatalogReader {
                 };
                 self.rpc.call_peer(view, &peer, request)
             };
-            self.rpc.gather_quorum(view, target, FanOut::Minimal, ask).await
+            self.rpc.gather_quorum(view, target, FanOut::Hedged, ask).await
         };
         let are_equal = |replies: &Replies<Heads>| {
             replies.windows(2).all(|pair| pair[0].1.ids == pair[1].1.ids)

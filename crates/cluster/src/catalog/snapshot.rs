@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltastore_model::{Name, Partition, Site};
+use deltastore_model::{ChangeId, Name, Partition, Site};
 use deltastore_store::{LogPosition, Summary};
 use futures::future::{TryFutureExt, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ pub(crate) struct GetSnapshot(pub(super) Vec<Partition>);
 
 /// What the heads of a partition's files depend on: its changes, and the length of its log up to the last
 /// branch.
-type StateSummary = (Summary, u64);
+pub(super) type StateSummary = (Summary, u64);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Snapshot {
@@ -28,6 +28,8 @@ pub(crate) struct Snapshot {
     /// need a repair.
     pub(super) summaries: BTreeMap<Partition, Option<StateSummary>>,
     deferred_repairs: Vec<DeferredRepair>,
+    /// The last changes up to `position`, if there is only one ready partition.
+    pub(super) recent_ids: Vec<ChangeId>,
 }
 
 impl Request for GetSnapshot {
@@ -40,6 +42,10 @@ impl Request for GetSnapshot {
         self.0.retain(|&partition| reader.replica.check_ready(view, partition).is_ok());
         let before = reader.summarize_states(&self.0)?;
         let position = reader.catalog.get_position();
+        let recent_ids = match self.0[..] {
+            [index] => reader.catalog.access_store(|catalog| catalog.list_recent_changes(index))?,
+            _ => Vec::new(),
+        };
         let after = reader.summarize_states(&self.0)?;
         reader.replica.check_start(start_id)?;
         let deferred_repairs: Vec<_> =
@@ -51,7 +57,7 @@ impl Request for GetSnapshot {
             (partition, is_valid.then(|| summary.copied().unwrap_or_default()))
         };
         let summaries = self.0.into_iter().map(summarize).collect();
-        Ok(Snapshot { position, summaries, deferred_repairs })
+        Ok(Snapshot { position, summaries, deferred_repairs, recent_ids })
     }
 }
 
@@ -139,6 +145,18 @@ impl CatalogReader {
     }
 
     pub(super) async fn pull_partitions(
+        &self,
+        view: &Arc<View>,
+        source: &Name,
+        partitions: &[Partition],
+    ) -> Outcome<()> {
+        let pull = Box::pin(self.pull_alone(view, source, partitions));
+        let &[partition] = partitions else { return pull.await };
+        let shared = self.pulls.lock().entry((partition, source.clone())).or_default().clone();
+        shared.run_or_join(pull).await
+    }
+
+    async fn pull_alone(
         &self,
         view: &Arc<View>,
         source: &Name,
@@ -338,6 +356,11 @@ impl CatalogReader {
                     |&index: &usize| Pin::new(&replies[index].0.name, replies[index].1.position);
                 let equals = quorum[1..].iter().map(create_pin).collect();
                 pins.insert(partition, Pin { equals, ..create_pin(&quorum[0]) });
+            } else if let ([_], &[first, second]) = (partitions, &quorum[..])
+                && let pair = [&replies[first], &replies[second]]
+                && let Some(pin) = Box::pin(self.pin_recent_difference(view, partition, pair)).await
+            {
+                pins.insert(partition, pin);
             } else {
                 repairs.entry(quorum).or_default().push(partition);
             }

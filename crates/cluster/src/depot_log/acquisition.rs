@@ -7,6 +7,7 @@ use std::sync::Arc;
 use deltastore_model::{ChangeId, ClosedTimes, FilePath, LockRequest, LogHead, Partition, Site};
 use deltastore_store::Catalog;
 
+use super::commands::ListUnnumbered;
 use super::state::DepotLog;
 use crate::consensus::VotingRule;
 use crate::replication::SHORT_ENTRY_COUNT;
@@ -91,14 +92,17 @@ impl DepotLog {
         };
         let mut locks = find_locks().await?;
         if locks.iter().any(|(_, id)| id.is_none()) {
-            self.collect_unnumbered(view, depot, site).await?;
+            self.collect_unnumbered(view, &ListUnnumbered::for_locks(depot, &locks), site).await?;
             locks = find_locks().await?;
         }
         let mut unconfirmed_path = None;
         if let Some((lock, _)) = locks.iter().find(|(_, id)| id.is_none())
             && let Some(rule) = VotingRule::create_save_cover(view, partition)
         {
-            match self.collect_from_voters(view, depot, &[rule]).await {
+            match self
+                .collect_from_voters(view, &ListUnnumbered::for_locks(depot, &locks), &[rule])
+                .await
+            {
                 Ok(_) => locks = find_locks().await?,
                 Err(Failure::NoReply(_)) => unconfirmed_path = Some(lock.path.clone()),
                 Err(failure) => return Err(failure),

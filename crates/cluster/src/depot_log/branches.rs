@@ -12,7 +12,7 @@ use deltastore_store::{BranchPlan, BranchRefusal};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::commands::{Command, create_collection_rules};
+use super::commands::{Command, ListUnnumbered, create_collection_rules};
 use super::state::DepotLog;
 use crate::consensus::{Vote, VotingRule};
 use crate::replication::LearnLog;
@@ -150,7 +150,7 @@ impl DepotLog {
     async fn list_required_ids(self: &Arc<Self>, depot: &str) -> Outcome<(Vec<ChangeId>, Instant)> {
         let (view, start_time) = (&self.rpc.get_view(), Instant::now());
         let rules = create_collection_rules(view, depot, view.get_site());
-        let replies = self.list_unnumbered(view, depot, &rules).await?;
+        let replies = self.list_unnumbered(view, &ListUnnumbered::for_depot(depot), &rules).await?;
         Ok((replies.into_iter().flat_map(|(_, ids)| ids).collect(), start_time))
     }
 

@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use deltastore_model::api::convert_time;
 use deltastore_model::{
-    BranchRequest, ChangeId, ClosedTimes, Error, ErrorCode, FilePath, LockAction, LockOutcome,
-    LockRequest, LogHead, LogOperation, Name, NumberQuery, Partition, Site, SiteState, VersionId,
+    BranchRequest, ChangeId, ClosedTimes, Error, ErrorCode, FilePath, Lock, LockAction,
+    LockOutcome, LockRequest, LogHead, LogOperation, Name, NumberQuery, Partition, Site, SiteState,
+    VersionId,
 };
 use deltastore_runtime::progress::run_until_stalled;
-use deltastore_store::Catalog;
+use deltastore_store::{Catalog, Result as StoreResult};
 use futures::FutureExt;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ use deltastore_store::BranchRefusal;
 
 /// A replica with more unnumbered changes than this does not list them.
 const LISTED_CHANGE_COUNT_MAX: usize = 16_384;
+/// More locks than fit this size are not sent to the voters, which list their whole backlog.
+const LISTED_LOCK_BYTES_MAX: usize = 32 << 10;
 /// A submission without progress for this long waits for changes, as it would at another leader.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a suspected leader is awaited: about what it costs to replace one that was only slow.
@@ -243,7 +246,8 @@ impl SubmitCommand {
             }
             Command::NumberDepot { depot, close_time_us } => loop {
                 let start_time = Instant::now();
-                let ids = log.collect_unnumbered(view, depot, site).await?;
+                let ids =
+                    log.collect_unnumbered(view, &ListUnnumbered::for_depot(depot), site).await?;
                 let Some(time_us) = *close_time_us else { return Ok(ids) };
                 // A collection that began before that time may lack saves from before it.
                 let age_us = log.compute_age_us(view, time_us)?;
@@ -254,7 +258,8 @@ impl SubmitCommand {
             },
             // The next owner must get the saves that the owner had not released yet.
             Command::Lock(request @ LockRequest { action: LockAction::Break(_), .. }) => {
-                log.collect_unnumbered(view, request.validate()?, site).await
+                log.collect_unnumbered(view, &ListUnnumbered::for_depot(request.validate()?), site)
+                    .await
             }
             Command::Lock(
                 request @ LockRequest { action: LockAction::Release { saved_change, .. }, .. },
@@ -283,7 +288,46 @@ impl SubmitCommand {
 
 /// Returns the unnumbered changes of a depot that a ready replica holds.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct ListUnnumbered(String);
+pub(crate) struct ListUnnumbered {
+    depot: String,
+    /// Selects only the changes that release these locks or have heads of their files, at a cost that
+    /// does not grow with the backlog.
+    locks: Option<Vec<Lock>>,
+}
+
+impl ListUnnumbered {
+    pub(super) fn for_depot(depot: &str) -> Self {
+        Self { depot: depot.into(), locks: None }
+    }
+
+    pub(super) fn for_locks(depot: &str, locks: &[(Lock, Option<ChangeId>)]) -> Self {
+        let is_small = compute_encoded_size(&locks) <= LISTED_LOCK_BYTES_MAX;
+        let locks = is_small.then(|| locks.iter().map(|(lock, _)| lock.clone()).collect());
+        Self { depot: depot.into(), locks }
+    }
+
+    fn list_ids(
+        &self,
+        catalog: &Catalog,
+        partition: Partition,
+    ) -> StoreResult<Option<Vec<ChangeId>>> {
+        let Some(locks) = &self.locks else {
+            let count = catalog.count_unnumbered_changes(partition)?;
+            let list_ids =
+                || catalog.list_unnumbered_changes(partition, Some(&self.depot), usize::MAX);
+            return (count <= LISTED_CHANGE_COUNT_MAX as u64).then(list_ids).transpose();
+        };
+        let mut ids = BTreeSet::from_iter(catalog.list_releasing_changes(locks)?);
+        for lock in locks {
+            for head in catalog.get_heads(&lock.path)? {
+                ids.extend(
+                    catalog.awaits_number(partition, head.change_id)?.then_some(head.change_id),
+                );
+            }
+        }
+        Ok(Some(ids.into_iter().collect()))
+    }
+}
 
 impl Request for ListUnnumbered {
     type Handler = DepotLog;
@@ -291,13 +335,9 @@ impl Request for ListUnnumbered {
     const IS_EPOCH_BOUND: bool = true;
 
     async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<Self::Reply> {
-        let partition = view.layout.get_partition(&self.0);
+        let partition = view.layout.get_partition(&self.depot);
         let start_id = log.replica.check_ready(view, partition)?;
-        let ids = log.catalog.run_job(false, move |catalog| {
-            let count = catalog.count_unnumbered_changes(partition)?;
-            let list_ids = || catalog.list_unnumbered_changes(partition, Some(&self.0), usize::MAX);
-            (count <= LISTED_CHANGE_COUNT_MAX as u64).then(list_ids).transpose()
-        });
+        let ids = log.catalog.run_job(false, move |catalog| self.list_ids(catalog, partition));
         log.replicator.create_vote(view, (partition, start_id), None, ids.await?)
     }
 }
@@ -430,26 +470,27 @@ impl DepotLog {
         Err(Failure::Restarted)
     }
 
-    /// Stores and returns the unnumbered changes of `depot` that the voters and `site` hold.
+    /// Stores and returns the unnumbered changes of `query` that the voters and `site` hold.
     pub(super) async fn collect_unnumbered(
         self: &Arc<Self>,
         view: &Arc<View>,
-        depot: &str,
+        query: &ListUnnumbered,
         site: &Site,
     ) -> Outcome<Vec<ChangeId>> {
-        self.collect_from_voters(view, depot, &create_collection_rules(view, depot, site)).await
+        self.collect_from_voters(view, query, &create_collection_rules(view, &query.depot, site))
+            .await
     }
 
-    /// Returns the unnumbered changes of `depot` that the voters of each rule hold, each with one holder.
+    /// Returns the unnumbered changes of `query` that the voters of each rule hold, each with one holder.
     pub(super) async fn list_unnumbered(
         self: &Arc<Self>,
         view: &Arc<View>,
-        depot: &str,
+        query: &ListUnnumbered,
         rules: &[VotingRule<'_>],
     ) -> Outcome<Replies<Vec<ChangeId>>> {
         let mut polls = Vec::new();
         for rule in rules {
-            polls.push(self.proposer.collect_votes(view, rule, ListUnnumbered(depot.into())));
+            polls.push(self.proposer.collect_votes(view, rule, query.clone()));
         }
         let (mut all_ids, mut replies) = (BTreeSet::new(), Vec::new());
         for (peer, vote) in try_join_all(polls).await?.into_iter().flatten() {
@@ -464,11 +505,11 @@ impl DepotLog {
     pub(super) async fn collect_from_voters(
         self: &Arc<Self>,
         view: &Arc<View>,
-        depot: &str,
+        query: &ListUnnumbered,
         rules: &[VotingRule<'_>],
     ) -> Outcome<Vec<ChangeId>> {
-        let (partition, mut all_ids) = (view.layout.get_partition(depot), BTreeSet::new());
-        for (peer, ids) in self.list_unnumbered(view, depot, rules).await? {
+        let (partition, mut all_ids) = (view.layout.get_partition(&query.depot), BTreeSet::new());
+        for (peer, ids) in self.list_unnumbered(view, query, rules).await? {
             all_ids.extend(ids.iter().copied());
             self.replicator.ensure_changes(view, partition, ids, Some(&peer)).await?;
         }

@@ -85,7 +85,8 @@ fn select_replicas(
         if !view.get_site().has_quorum(partition, |name| lengths.contains_key(name)) {
             return None;
         }
-        let (name, length) = lengths.into_iter().max_by_key(|(_, length)| **length)?;
+        let (name, length) =
+            lengths.into_iter().max_by_key(|&(name, length)| (*length, *name == view.name))?;
         if replies.iter().any(|(_, reply)| reply.deferred_lengths.get(&partition) > Some(length)) {
             return None;
         }

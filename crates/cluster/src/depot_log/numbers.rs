@@ -131,7 +131,7 @@ impl DepotLog {
         let request = FindNumber { depot: depot.into(), query, announcement, after: None };
         let ask = |peer: Arc<Peer>| self.rpc.call_peer(view, &peer, request.clone());
         let target = (view.get_site(), view.layout.get_partition(depot));
-        self.rpc.gather_quorum(view, target, FanOut::Minimal, ask).await
+        self.rpc.gather_quorum(view, target, FanOut::Hedged, ask).await
     }
 
     /// Returns the highest answer of a quorum of this site.
@@ -142,6 +142,15 @@ impl DepotLog {
         query: NumberQuery,
         announcement: Option<LearnLog>,
     ) -> Outcome<Option<Located>> {
+        let request = FindNumber { depot: depot.into(), query, announcement: None, after: None };
+        // Once a replica has one of these answers, no other can have a better one.
+        if announcement.is_none()
+            && matches!(query, NumberQuery::Number(_) | NumberQuery::Change(_))
+            && let Some(peer) = view.find_peer(&view.name)
+            && let Ok(Some(change)) = self.rpc.call_peer(view, &peer, request).await
+        {
+            return Ok(Some((peer, change)));
+        }
         let replies = self.gather_answers(view, depot, query, announcement).await?;
         let answers = replies.into_iter().filter_map(|(peer, found)| Some((peer, found?)));
         Ok(answers.max_by_key(|(peer, change)| (change.number, peer.is_self)))

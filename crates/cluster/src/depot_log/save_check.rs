@@ -96,7 +96,7 @@ impl DepotLog {
     ) -> Outcome<(Arc<Peer>, BlockingLocks)> {
         let find = |peer| self.rpc.call_peer(view, &peer, request.clone());
         let target = (view.get_site(), request.partition);
-        let replies = self.rpc.gather_quorum(view, target, FanOut::Minimal, find).await?;
+        let replies = self.rpc.gather_quorum(view, target, FanOut::Hedged, find).await?;
         let has_undecided_grant = replies.iter().any(|(_, reply)| reply.has_undecided_grant);
         let deferred_logs = replies.iter().filter_map(|(_, reply)| reply.deferred_log.clone());
         let deferred_log = deferred_logs.max_by_key(|log| log.head.length);

@@ -11,8 +11,8 @@ use super::Node;
 use crate::announcement::{AnnounceRecords, ListRecordPaths};
 use crate::audit::RunPass;
 use crate::catalog::{
-    ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog, GetSnapshot, ListChanges, ListCopies,
-    ListFiles, ListFirstFiles, RepairFrom, SearchHashes,
+    CoverChanges, ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog, GetSnapshot,
+    ListChanges, ListCopies, ListFiles, ListFirstFiles, RepairFrom, SearchHashes,
 };
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
@@ -165,6 +165,7 @@ define_request_kinds! {
     133 => FetchStaged at replicator,
     134 => GetStamp at replicator,
     135 => ListIrregularFiles at trees,
+    136 => CoverChanges at catalog_reader,
     190 => GetTreeDigests at trees,
 }
 

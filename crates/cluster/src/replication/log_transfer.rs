@@ -1,5 +1,6 @@
 //! Copying the depot log between replicas. An entry moves only with the changes that it names.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -137,7 +138,10 @@ impl Replicator {
         source: &Arc<Peer>,
     ) -> Outcome<()> {
         self.learn_log(view, partition, suffix.base, source).await?;
-        let mut ids = suffix.list_change_ids();
+        // Overlapping rounds repeat their entries, and this replica holds those that it has accepted.
+        let accepted_ids = self.get_log_state(partition)?.into_suffix().list_change_ids();
+        let (accepted_ids, mut ids) = (BTreeSet::from_iter(accepted_ids), suffix.list_change_ids());
+        ids.retain(|id| !accepted_ids.contains(id));
         for delay_ms in COMMIT_DELAYS_MS {
             ids = self.list_missing_changes(ids).await?;
             if ids.is_empty() {

@@ -19,6 +19,8 @@ use super::view::{Peers, View};
 /// A smaller content costs a fallback holder less than the wait for a suspected holder would.
 const GRACE_BYTES_MIN: u64 = 1 << 20;
 const WAN_GRACE_BYTES_MIN: u64 = 64 << 10;
+/// A reply is late after twice the shortest round trip and this margin.
+const HEDGE_MARGIN: Duration = Duration::from_millis(3);
 
 pub(crate) type Replies<T> = Vec<(Arc<Peer>, T)>;
 
@@ -35,6 +37,8 @@ impl<T> From<InsufficientReplies<T>> for Failure {
 pub(crate) enum FanOut {
     /// Asks as few replicas as possible, and the others when one fails or is suspected.
     Minimal,
+    /// The same, and also when a reply is late. It suits short requests within a site.
+    Hedged,
     /// Asks all replicas, and lets the calls finish after a quorum has replied.
     Complete,
 }
@@ -151,7 +155,7 @@ impl Rpc {
     {
         let mut first = view.get_replicas(site, partition);
         let mut reserve = Vec::new();
-        if fan_out == FanOut::Minimal {
+        if fan_out != FanOut::Complete {
             let self_count = usize::from(first[0].is_self);
             if let others @ [_, ..] = &mut first[self_count..] {
                 others.rotate_left(self.executor.generate_random() as usize % others.len());
@@ -172,7 +176,14 @@ impl Rpc {
         let mut attempts: FuturesUnordered<_> = first.iter().cloned().map(start_attempt).collect();
         let mut suspicion = pin!(async {
             let watch = |peer| Box::pin(self.wait_until_unhealthy(peer, Health::Suspect));
-            select_all(first.iter().map(watch)).await;
+            let round_trip =
+                first.iter().filter(|peer| !peer.is_self).map(|peer| peer.get_round_trip());
+            let hedge_delay = 2 * round_trip.max().unwrap_or_default() + HEDGE_MARGIN;
+            tokio::select! {
+                biased;
+                _ = select_all(first.iter().map(watch)) => {}
+                () = sleep(hedge_delay), if fan_out == FanOut::Hedged => {}
+            }
         });
         let (mut replies, mut failure): (Replies<T>, _) = (Vec::new(), Failure::Absent);
         while !site.has_quorum(partition, |name| replies.iter().any(|(peer, _)| peer.name == *name))

@@ -206,6 +206,13 @@ impl Catalog {
             .collect()
     }
 
+    /// Returns the unnumbered changes that release any of `locks`, which this log need not have.
+    pub fn list_releasing_changes(&self, locks: &[Lock]) -> Result<Vec<ChangeId>> {
+        let session_start = self.enter_session()?;
+        let mut pending = PendingReleases::new(self, session_start.session);
+        locks.iter().filter_map(|lock| pending.find_change(lock).transpose()).collect()
+    }
+
     /// Returns `None` if no applied entry holds the request `id`.
     pub fn get_lock_outcome(&self, depot: &str, id: LockRequestId) -> Result<Option<LockOutcome>> {
         let _session = self.enter_session()?;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::keys;
+use super::recent_changes::RecentChanges;
 use super::tables::Tables;
 use crate::Result;
 use crate::encoding::{Reader, push_varint};
@@ -70,7 +71,7 @@ impl Summary {
 pub(super) struct Item {
     time_us: u64,
     change_address: u64,
-    digest: u128,
+    pub digest: u128,
 }
 
 pub(super) fn compute_change_digest(id: ChangeId, stamp: &Stamp) -> u128 {
@@ -125,11 +126,17 @@ pub(super) struct Timeline {
     pending: Vec<Item>,
     /// The summary of all changes, once it has been asked for.
     total: Option<Summary>,
+    pub recent_changes: RecentChanges,
 }
 
 impl Timeline {
     pub fn new(partition: Partition) -> Self {
-        Self { partition, pending: Vec::new(), total: None }
+        Self {
+            partition,
+            pending: Vec::new(),
+            total: None,
+            recent_changes: RecentChanges::default(),
+        }
     }
 
     pub fn clear(&mut self) {
@@ -226,7 +233,7 @@ impl Timeline {
     /// Returns the operations that remove a change. The caller holds the catalog's writer lock.
     pub fn plan_removal(&mut self, tables: &Tables, item: Item) -> Result<IndexBatch> {
         self.flush_pending(tables)?;
-        self.total = None;
+        (self.total, self.recent_changes) = Default::default();
         let mut batch = IndexBatch::default();
         batch.delete(&keys::create_time_key(self.partition, item.time_us, item.change_address));
         for level in (0..=Node::ROOT.level).rev() {

@@ -224,7 +224,9 @@ impl Writer<'_> {
         // Readers of summaries wait only while the batch becomes visible, not while it is sorted.
         let lock_timeline = || self.lock_timeline(&entries[0].path);
         let mut timeline = self.get_tables().index.write_locked(batch, location.end, lock_timeline);
-        timeline.push_item(Item::new(location.addresses[0], id, stamp));
+        let item = Item::new(location.addresses[0], id, stamp);
+        timeline.push_item(item);
+        timeline.recent_changes.push_change(id, item.digest, location.end);
         Ok(())
     }
 
