@@ -48,7 +48,8 @@ fn listing_includes_a_change_that_is_restamped_during_the_repair() {
             },
         );
         let reader = world.get_machine("a3");
-        let (checkout, ()) = tokio::join!(world.list_files(&reader, "depot/"), restamp);
+        // A listing of one partition would fetch the change by its id, without a pull.
+        let (checkout, ()) = tokio::join!(world.list_files(&reader, ""), restamp);
         assert_eq!(checkout.unwrap().list_heads()[0].id, version.id);
     });
 }
