@@ -156,6 +156,15 @@ impl Write {
         is_marker(&self.key) && self.value == Some(FileValue::create_empty())
     }
 
+    /// Returns whether all that it does is to install another content over a tracked working file.
+    pub fn replaces_content(&self) -> bool {
+        self.file.is_tracked()
+            && self.local.is_some()
+            && self.value.is_some()
+            && !is_marker(&self.key)
+            && matches!(self.source, WriteSource::Base | WriteSource::Version(_))
+    }
+
     /// Returns the version to download, if there is one.
     pub fn find_version(&self, prefix: &Prefix) -> Result<Option<VersionReference>> {
         match &self.source {

@@ -18,7 +18,7 @@ pub(crate) mod setting;
 pub(crate) mod table;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use deltastore_client::{Error, Result};
@@ -81,6 +81,18 @@ fn encode_file(file: &FileState) -> Vec<u8> {
     encode_value(&(file.is_tracked(), file.is_marked(), file))
 }
 
+type SyncLog = Box<dyn FnOnce() -> Result<()> + Send>;
+
+/// A sync of the state that may still be running. The default is complete.
+#[derive(Clone, Default)]
+pub struct PendingSync(Option<Arc<LazyLock<Result<()>, SyncLog>>>);
+
+impl PendingSync {
+    pub fn wait_until_durable(&self) -> Result<()> {
+        self.0.as_ref().map_or(Ok(()), |result| LazyLock::force(result).clone())
+    }
+}
+
 pub struct State {
     file: Arc<dyn StateFile>,
     table: Table,
@@ -116,10 +128,13 @@ impl State {
     }
 
     /// Starts to make all updates durable, on another thread.
-    pub fn start_sync(&self) -> impl Future<Output = Result<()>> + use<> {
+    pub fn start_sync(&self) -> PendingSync {
         let file = self.file.clone();
         let sync_log = move || file.sync_log().map_err(|e| Error::from_io(file.get_path(), e));
-        deltastore_system::join_task(tokio::task::spawn_blocking(sync_log))
+        let sync = PendingSync(Some(Arc::new(LazyLock::new(Box::new(sync_log)))));
+        let started = sync.clone();
+        tokio::task::spawn_blocking(move || started.wait_until_durable());
+        sync
     }
 
     fn commit_with(&mut self, mut update: Update, durability: Durability) -> Result<()> {

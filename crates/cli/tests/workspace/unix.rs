@@ -177,6 +177,35 @@ fn each_file_is_synced_before_its_rename_and_each_directory_before_the_state() {
 }
 
 #[test]
+fn an_edit_is_installed_after_the_slow_sync_of_its_intention() {
+    let (_cluster, ann, bob) = start_pair(&[("art/props/a", "1")]);
+    ann.save_file("art/props/a", "2", 0);
+    let (calls, delay) = ("trace=fsync,fdatasync,renameat2", "inject=fdatasync:delay_enter=500000");
+    let wrapper = ["strace", "-f", "-q", "-y", "-e", calls, "-e", delay];
+    let trace = String::from_utf8(run_wrapped(&bob, &wrapper, &["sync"]).stderr).unwrap();
+    let (before, after) = trace.split_once("renameat2(").expect(&trace);
+    assert!(before.contains("(DELAYED)"), "{trace}");
+    assert!(after.find("/art/props>").expect(&trace) < after.find("/state>").expect(&trace));
+    assert_eq!(bob.read_text("art/props/a"), "2");
+}
+
+#[test]
+fn a_save_whose_record_a_power_loss_took_is_repeated_without_a_duplicate() {
+    let (_cluster, ann, _) = start_pair(&[("a", "1")]);
+    let state_path = ann.root.join(".deltastore/state");
+    for name in ["a", "new"] {
+        ann.write_file(name, "2");
+        let state = fs::read(&state_path).unwrap();
+        let changes = ann.run_json(&["save", "-m", "edit"], 0)["changes"].clone();
+        fs::write(&state_path, state).unwrap();
+        ann.run_json(&["save", "-m", "edit"], 0);
+        let heads = ann.get_heads(name);
+        assert_eq!(heads.len(), 1, "name={name}");
+        assert_eq!(heads[0]["change"], changes[0]);
+    }
+}
+
+#[test]
 fn files_are_written_moved_and_removed_below_a_mount_point() {
     let (_cluster, ann, bob) = start_pair(&[]);
     ann.save_file("Movies/intro", "old", 0);

@@ -37,7 +37,7 @@ use crate::remote::depot::Depot;
 use crate::report::{ChangeKind, EditReport, Failure, FileChange, LockNotices};
 use crate::state::file::FileState;
 use crate::state::pending::{PendingRename, PendingWrites};
-use crate::state::{Update, setting};
+use crate::state::{PendingSync, Update, setting};
 use crate::working_copy::{LocalFile, get_local_value};
 use crate::workspace::Workspace;
 
@@ -99,7 +99,8 @@ fn record_replaced_spellings(workspace: &mut Workspace, plan: &Plan) -> Result<(
 }
 
 /// Commits `plan.update`, and what `recover_writes` needs to know of the writes.
-fn commit_intentions(workspace: &mut Workspace, plan: &mut Plan) -> Result<()> {
+/// If no working file changes before the first download ends, the sync of that runs beside it.
+fn commit_intentions(workspace: &mut Workspace, plan: &mut Plan) -> Result<PendingSync> {
     let mut update = std::mem::take(&mut plan.update);
     let written = plan.writes.iter().filter(|write| write.value.is_some());
     record_aliases(
@@ -122,7 +123,10 @@ fn commit_intentions(workspace: &mut Workspace, plan: &mut Plan) -> Result<()> {
         update.put_setting(setting::PENDING_WRITES, &pending);
         workspace.files.clear_write_log();
     }
-    workspace.state.commit_update(update)
+    match !plan.writes.is_empty() && plan.writes.iter().all(Write::replaces_content) {
+        true => workspace.state.commit_deferred(update).map(|()| workspace.state.start_sync()),
+        false => workspace.state.commit_update(update).map(|()| PendingSync::default()),
+    }
 }
 
 /// Applies `plan`. A file that fails keeps the state `Write::file`. Without `depot`, no write may
@@ -150,9 +154,9 @@ pub async fn apply_plan(
     }
     record_replaced_spellings(workspace, &plan)?;
     let replacing = record_replacements(workspace, &plan.writes, &mut plan.update)?;
-    commit_intentions(workspace, &mut plan)?;
+    let sync = commit_intentions(workspace, &mut plan)?;
     let (mut update, mut absent_keys) = (Update::default(), HashSet::new());
-    let mut results = perform_writes(workspace, depot, &plan).await?;
+    let mut results = perform_writes(workspace, depot, &plan, sync).await?;
     finish_replacements(workspace, (&plan.writes, &mut results), replacing, &mut update);
     for (write, result) in plan.writes.iter().zip(&results) {
         record_result(write, result, &mut update, &mut applied);

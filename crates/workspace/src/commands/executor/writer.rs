@@ -1,6 +1,6 @@
 //! Changing the working files, in an order that leaves every renamed file one name.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -11,9 +11,10 @@ use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
 use crate::commands::executor::cached_ancestors::find_cached_ancestors;
 use crate::commands::executor::local_bases::{DownloadBase, find_download_bases};
 use crate::names::STATE_DIRECTORY;
-use crate::paths::list_ancestors;
+use crate::paths::{list_ancestors, split_path};
 use crate::plan::{Plan, Write, WriteSource};
 use crate::remote::depot::Depot;
+use crate::state::PendingSync;
 use crate::state::file::{FileMode, FileValue};
 use crate::working_copy::installer::Installer;
 use crate::working_copy::locator::Locator;
@@ -156,7 +157,12 @@ impl Writer<'_> {
     }
 
     /// Downloads and installs the queued files.
-    async fn install_files(mut self, depot: Option<&Depot<'_>>, results: &mut [WriteResult]) {
+    async fn install_files(
+        mut self,
+        depot: Option<&Depot<'_>>,
+        sync: &PendingSync,
+        results: &mut [WriteResult],
+    ) {
         let is_download =
             |index: &usize| self.downloads.binary_search_by_key(index, |item| item.0).is_ok();
         let texts = Vec::from_iter((0..self.installations.len()).filter(|i| !is_download(i)));
@@ -171,9 +177,9 @@ impl Writer<'_> {
         for round in rounds.into_values() {
             let (download_indexes, downloads): (Vec<_>, Vec<_>) = round.into_iter().unzip();
             let (shared, indexes) = (installer.clone(), download_indexes.clone());
+            let sync = sync.clone();
             let finish = Arc::new(move |index: usize| {
-                shared.queue_file(indexes[index]);
-                Ok(())
+                sync.wait_until_durable().map(|()| shared.queue_file(indexes[index]))
             });
             let outcomes = match depot {
                 Some(depot) => depot.cluster.download_files(downloads, finish).await,
@@ -236,11 +242,12 @@ fn finish_renames(
     Ok(())
 }
 
-/// Changes the working files, and makes that durable.
+/// Changes the working files, and makes that durable. No file is installed before `sync` has ended.
 pub async fn perform_writes(
     workspace: &Workspace,
     depot: Option<&Depot<'_>>,
     plan: &Plan,
+    sync: PendingSync,
 ) -> Result<Vec<WriteResult>> {
     let writes = &plan.writes[..];
     if writes.is_empty() {
@@ -278,7 +285,7 @@ pub async fn perform_writes(
             results[index] = writer.start_write(index, value);
         }
     }
-    writer.install_files(depot, &mut results).await;
+    writer.install_files(depot, &sync, &mut results).await;
     finish_renames(files, writes, &mut results)?;
     let retained = writes.iter().filter_map(|write| match &write.source {
         WriteSource::Retention(location) if files.has_entry(location) => Some(location.as_str()),
@@ -287,6 +294,12 @@ pub async fn perform_writes(
     let directories = Vec::from_iter(list_ancestors(retained).into_iter().map(String::from));
     if !directories.is_empty() {
         files.sync_directories(directories)?;
+    }
+    if writes.iter().all(Write::replaces_content) {
+        // The directories above those of tracked files are durable already.
+        let locals = writes.iter().filter_map(|write| write.local.as_ref());
+        let directories = BTreeSet::from_iter(locals.map(|l| split_path(&l.location).0.to_owned()));
+        return files.sync_directories(Vec::from_iter(directories)).map(|()| results);
     }
     sync_ancestors(files, writes.iter().map(|write| write.key.as_str())).map(|()| results)
 }

@@ -186,8 +186,9 @@ pub async fn submit_change(
     let sync = workspace.state.start_sync();
     let releases = select_releases(&save);
     let result = send_change(workspace, depot, &save, is_forced).await;
+    flush.await;
     // The outcome of the request matters more than a failed sync, which the key makes harmless.
-    let _ = futures::join!(flush, sync);
+    let _ = sync.wait_until_durable();
     match result {
         Ok(versions) => {
             let add_user = |(key, grant)| (key, grant, versions[0].version.author.clone());
