@@ -43,6 +43,8 @@ The floor is the tiny file's 25 ms, plus one serial write at 0.84 ms/MB, which a
 
 The PNG's forward sync spends 44% of its CPU time on deflate and 15% on page faults. The WAV's spends 38% on writes and 17% on reads.
 
+A later series, with a faster deflate conversion too, gave 119, 148 and 105 ms forward for the PNG, the EXR and the FBX, against 121, 155 and 150 before; and 220, 322 and 220 for their clones, against 242, 352 and 265.
+
 ## Changes, each by itself
 
 | change | gain |
@@ -90,9 +92,9 @@ A small content also enters the cache from memory, which saves an open and a rea
 |---|---|---|
 | before | 4.3, 3.7; 14.3, 12.0 | 9.7, 7.1; 21.6, 28.3 |
 | both changes | 3.8, 3.3; 10.8, 9.9 | 6.6, 7.6; 20.3, 20.0 |
-| `git clone --no-local`, with its server | 4.5, 4.1; 5.1, 4.8 | 5.2, 5.4; 5.9, 5.8 |
+| `git clone --no-local`, with its server | 4.5, 4.1; 5.1, 4.8 | 5.2, 5.3; 5.9, 5.8 |
 
-**The goal of half of git's time is missed.** The CPU time fell from 2.7 to 2.1 times git's on tmpfs, and is 3.4 times on ext4, where only we sync. Git's second run on ext4 was not one of the alternating ones. The two changes were not timed separately, and neither Lore nor a million files were run.
+**The goal of half of git's time is missed.** The CPU time fell from 2.7 to 2.1 times git's on tmpfs, and is 3.4 times on ext4, where only we sync. The two changes were not timed separately, and neither Lore nor a million files were run.
 
 ## What failed
 

@@ -114,6 +114,14 @@ async def test_lockable_files_and_mixed_spellings_equal_their_clone(cluster, tmp
             await mount.update_tree("--change", number)
             assert describe_tree(root) == trees[number], number
 
+    # The tag omits the files that decide the spelling of its number.
+    await run_cli(admin, "sync", cwd=tmp_path / "5")
+    await run_cli(admin, "sync", "--change", "2", "ART/new", cwd=tmp_path / "5")
+    await run_cli(admin, "tag", "create", "mixed/1.0", cwd=tmp_path / "5")
+    expected = await clone_tree(admin, "mixed/main", tmp_path / "tag", "--tag", "mixed/1.0")
+    async with open_mount(admin, "mixed/main", root, "--tag", "mixed/1.0"):
+        assert describe_tree(root) == expected and "Art/a.psd" in expected
+
     # In a branch, inherited and stored files each have one spelling of `new`.
     await run_cli(admin, "branch", "create", "mixed/main", "mixed/release")
     await admin.save_file("mixed/release/ART/NEW/+.png", b"3")
