@@ -17,7 +17,7 @@ use super::name::{BULK_BYTES_MIN, ContentId, ContentName};
 use super::payload::{INLINE_BYTES_MAX, Payload, Payloads, Transfer};
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, SaveStep, compute_step_length};
-use crate::rpc::{Failure, Outcome, Peer, Request, Rpc, View};
+use crate::rpc::{Failure, Outcome, Request, View};
 
 /// A reply ends after this time, so that a throttled export stays within the call's timeout.
 const EXPORT_DURATION_MAX: Duration = Duration::from_secs(1);
@@ -159,7 +159,6 @@ impl Request for GetSignature {
 #[derive(new)]
 pub(crate) struct Exporter {
     executor: Arc<Executor>,
-    rpc: Arc<Rpc>,
     store: Arc<ContentDisks>,
     holder: Arc<Holder>,
     payloads: Arc<Payloads>,
@@ -226,15 +225,5 @@ impl Exporter {
         item.bases
             .contains(&delta.base?)
             .then(|| Ok(Transfer { is_unverified: true, ..self.publish_encoding(id, delta)? }))
-    }
-
-    pub(crate) async fn export_from(
-        self: &Arc<Self>,
-        view: &Arc<View>,
-        peer: &Arc<Peer>,
-        item: ExportItem,
-    ) -> Outcome<Transfer> {
-        let request = ExportContents { items: vec![item] };
-        self.rpc.call_peer(view, peer, request).await?.pop().ok_or(Failure::Absent)?
     }
 }

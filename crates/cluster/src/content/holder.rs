@@ -326,7 +326,7 @@ impl Holder {
 
     /// Like `insert_encoding`, for small contents in one job. Returns the outcomes up to the first
     /// failure, since a later content may be a delta against that one.
-    pub(super) async fn insert_small_encodings(
+    pub(crate) async fn insert_small_encodings(
         self: &Arc<Self>,
         encodings: Vec<(ContentName, Encoded)>,
     ) -> Vec<Outcome<()>> {

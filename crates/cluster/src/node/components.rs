@@ -132,7 +132,7 @@ define_components! {
         // Storing, transferring and reading contents.
         holder: Holder = [executor, rpc, store, foreign_slots, terms];
         payloads: Payloads = [executor, rpc, store];
-        exporter: Exporter = [executor, rpc, store, holder, payloads];
+        exporter: Exporter = [executor, store, holder, payloads];
         push_sender: PushSender = [executor, rpc, store, payloads];
         push_receiver: PushReceiver = [executor, rpc, store, holder, push_sender];
         fetcher: Fetcher = [executor, rpc, store, holder, payloads, exporter, push_receiver];
@@ -157,7 +157,7 @@ define_components! {
         participant: SaveParticipant = [executor, rpc, store, replicator, holder, payloads,
             exporter, push_sender, push_receiver, fetcher, fallback], settings.get_inline_bytes_max();
         coordinator: SaveCoordinator = [executor, rpc, store, version_cache, replicator,
-            catalog_reader, depot_log, purged, holder, payloads, exporter, push_sender],
+            catalog_reader, depot_log, purged, holder, payloads, push_sender],
             settings.get_inline_bytes_max(), blake3::derive_key("deltastore change id 1", &options.secret);
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];

@@ -40,7 +40,10 @@ use crate::rpc::{
     Failure, InstallLayout, Outcome, Ping, Request, RequestKind, View, decode_value, encode_value,
     read_context,
 };
-use crate::save::{AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, StoreContent};
+use crate::save::{
+    AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, ReplicateBatch, StoreBatch,
+    StoreContent,
+};
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
@@ -167,6 +170,8 @@ define_request_kinds! {
     135 => ListIrregularFiles at trees,
     136 => CoverChanges at catalog_reader,
     190 => GetTreeDigests at trees,
+    191 => StoreBatch at participant,
+    192 => ReplicateBatch at participant,
 }
 
 fn serve_request<R: Request>(

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::call::Rpc;
 use super::failure::{Failure, Outcome};
 use super::peer::{Health, Peer, SUSPICION_GRACE, WAN_SUSPICION_GRACE};
-use super::request::REQUEST_TIMEOUT;
+use super::request::{REQUEST_TIMEOUT, Request};
 use super::view::{Peers, View};
 
 /// A smaller content costs a fallback holder less than the wait for a suspected holder would.
@@ -52,6 +52,14 @@ fn select_failure(earlier: Failure, later: Failure) -> Failure {
         _ => 2,
     };
     if get_rank(&later) > get_rank(&earlier) { later } else { earlier }
+}
+
+fn select_grace(is_remote: bool, size: u64) -> Duration {
+    match (is_remote, size) {
+        (true, WAN_GRACE_BYTES_MIN..) => WAN_SUSPICION_GRACE,
+        (false, GRACE_BYTES_MIN..) => SUSPICION_GRACE,
+        _ => Duration::ZERO,
+    }
 }
 
 impl Rpc {
@@ -95,12 +103,25 @@ impl Rpc {
         size: u64,
         attempt: impl Fn(Arc<Peer>) -> F,
     ) -> Outcome<T> {
-        let grace = match (peers.first().is_some_and(|peer| peer.is_remote), size) {
-            (true, WAN_GRACE_BYTES_MIN..) => WAN_SUSPICION_GRACE,
-            (false, GRACE_BYTES_MIN..) => SUSPICION_GRACE,
-            _ => Duration::ZERO,
-        };
+        let grace = select_grace(peers.first().is_some_and(|peer| peer.is_remote), size);
         self.try_with_grace(peers, grace, attempt).await
+    }
+
+    /// Calls `peer`, and fails when `try_holders` would also try the next holder.
+    pub(crate) async fn call_holder<R: Request>(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        size: u64,
+        request: R,
+    ) -> Outcome<R::Reply> {
+        tokio::select! {
+            biased;
+            () = self.wait_until_silent(peer, select_grace(peer.is_remote, size)) => {
+                Err(Failure::NoReply(format!("node={} is silent", peer.name)))
+            }
+            outcome = self.call_peer(view, peer, request) => outcome,
+        }
     }
 
     /// Like `try_in_order`, but the next peer is tried only once a peer has been suspected for

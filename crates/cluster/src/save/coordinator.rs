@@ -7,7 +7,7 @@ use derive_new::new;
 use tokio::sync::OnceCell;
 
 use crate::catalog::CatalogReader;
-use crate::content::{ContentName, Exporter, Holder, PayloadLease, Payloads, PushSender, Transfer};
+use crate::content::{ContentName, Holder, PayloadLease, Payloads, PushSender, Transfer};
 use crate::depot_log::DepotLog;
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, Gauge};
@@ -45,7 +45,6 @@ pub(crate) struct SaveCoordinator {
     pub(super) purged: Arc<PurgedContents>,
     pub(super) holder: Arc<Holder>,
     pub(super) payloads: Arc<Payloads>,
-    pub(super) exporter: Arc<Exporter>,
     pub(super) push_sender: Arc<PushSender>,
     pub(super) inline_bytes_max: usize,
     /// Derived from the cluster's current secret, and so the same on all nodes.

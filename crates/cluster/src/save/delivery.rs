@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use deltastore_model::{ChangeRecord, Name, Site};
-use futures::future::Either;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tokio::sync::Semaphore;
 
+use super::batches::{compute_weight, plan_deliveries, send_batch};
 use super::coordinator::{HeldContent, SaveCoordinator};
 use super::participant::{CommitAtSite, Replicate, WINDOW_KIB, collect_distinct};
-use crate::content::{BULK_BYTES_MIN, ExportItem, Payload, PayloadLease, Transfer};
+use crate::content::{BULK_BYTES_MIN, ExportContents, ExportItem, Payload, PayloadLease, Transfer};
 use crate::rpc::{Failure, Outcome, Peer, View};
 use crate::terms::Receipt;
 
@@ -85,6 +85,11 @@ fn get_inline_bytes_bound(held: &HeldContent) -> u64 {
     }
 }
 
+/// Returns the local holder that has to export `held`, unless that has a transfer or needs none.
+fn get_exporter(held: &HeldContent) -> Option<&Name> {
+    Some(&held.receipt.as_ref().filter(|_| held.transfer.is_none() && !held.is_copy)?.node)
+}
+
 impl SaveCoordinator {
     /// Returns the receipts of `site_name` once it has synced the contents and committed the record.
     /// That takes one round trip, unless some contents must precede the record.
@@ -96,8 +101,8 @@ impl SaveCoordinator {
         let Delivery { view, record, contents, tracker, .. } = &delivery;
         let site = view.layout.find_site(&site_name).ok_or(Failure::Absent)?;
         if let [held] = &contents[..] {
-            let (request, _lease) =
-                self.create_request(&delivery, held, Some(record.clone())).await;
+            let (mut requests, _leases) = self.create_requests(&delivery, &[held]).await;
+            let request = Replicate { record: Some(record.clone()), ..requests.swap_remove(0) };
             let replicate = |peer: Arc<Peer>| {
                 tracker.track_call(self.rpc.call_peer(view, &peer, request.clone()))
             };
@@ -137,18 +142,19 @@ impl SaveCoordinator {
         // A base may wait for the record only if all of its dependants do.
         let inline_bytes_bound: u64 = contents.iter().map(get_inline_bytes_bound).sum();
         let are_bases_inline = inline_bytes_bound <= self.inline_bytes_max as u64;
-        let deliver = |index: usize, is_base: bool| {
-            let (held, window, reserve_space) = (&contents[index], &window, &reserve_space);
+        // Returns the requests that wait for the record, and the receipts of the others.
+        let deliver = |batch: Vec<usize>, is_base: bool| {
+            let (window, reserve_space) = (&window, &reserve_space);
+            let batch = Vec::from_iter(batch.into_iter().map(|index| &contents[index]));
             async move {
-                let size_kib =
-                    (held.name.content.size >> 10).min(u64::from(WINDOW_KIB / 16)) as u32;
+                let weights = batch.iter().map(|held| compute_weight(held.name.content.size));
+                let size_kib = (weights.sum::<u64>() >> 10).min(u64::from(WINDOW_KIB / 16)) as u32;
                 let _permit = window.acquire_many(size_kib).await;
-                let (request, _lease) = self.create_request(delivery, held, None).await;
-                if (!is_base || are_bases_inline) && reserve_space(&request) {
-                    return Outcome::Ok(Either::Left(request));
-                }
-                let receipt = request.send_to_site(&self.rpc, view, site).await?;
-                Ok(Either::Right((receipt, held.name.get_id())))
+                let (requests, _leases) = self.create_requests(delivery, &batch).await;
+                let can_wait =
+                    |request: &_| (!is_base || are_bases_inline) && reserve_space(request);
+                let (waiting, sent): (Vec<_>, Vec<_>) = requests.into_iter().partition(can_wait);
+                Outcome::Ok((waiting, send_batch(&self.rpc, (view, site), &sent).await?))
             }
         };
         let mut receipts = BTreeMap::new();
@@ -166,64 +172,65 @@ impl SaveCoordinator {
             origin_receipts: collect_distinct(contents.iter().flat_map(|held| &held.receipt)),
         };
         for (height, indexes) in stages.into_iter().enumerate().rev() {
-            let deliveries = stream::iter(indexes).map(|index| deliver(index, height > 0));
+            let describe =
+                |index: usize| (contents[index].name, get_exporter(&contents[index]), index);
+            let batches = plan_deliveries(site, indexes.into_iter().map(describe));
+            let deliveries = stream::iter(batches).map(|batch| deliver(batch, height > 0));
             let mut results = deliveries.buffer_unordered(WINDOW_LENGTH);
             let mut stage = Vec::new();
-            while let Some(result) = results.try_next().await? {
-                match result {
-                    Either::Left(request) => stage.push(request),
-                    Either::Right(receipt) => commit.receipts.push(receipt),
-                }
+            while let Some((waiting, receipts)) = results.try_next().await? {
+                stage.extend((!waiting.is_empty()).then_some(waiting));
+                commit.receipts.extend(receipts);
             }
             commit.stages.extend((!stage.is_empty()).then_some(stage));
         }
         Ok(commit)
     }
 
-    /// Returns the request that delivers `held`, and the lease of a payload that was exported for it.
-    async fn create_request(
+    /// Returns the requests that deliver `batch`, one result of `plan_deliveries`, and the leases of the
+    /// payloads that were exported for them.
+    async fn create_requests(
         self: &Arc<Self>,
         &Delivery { ref view, is_optional, .. }: &Delivery,
-        held: &HeldContent,
-        record: Option<ChangeRecord>,
-    ) -> (Replicate, Option<PayloadLease>) {
-        let (transfer, lease) = match &held.transfer {
-            Some((transfer, _)) => (Some(transfer.clone()), None),
-            None => {
-                let transfer = Box::pin(self.export_transfer(view, held)).await;
-                let lease = transfer
-                    .as_ref()
-                    .map(|transfer| self.payloads.lease_payload(&transfer.payload));
-                (transfer, lease)
-            }
+        batch: &[&HeldContent],
+    ) -> (Vec<Replicate>, Vec<PayloadLease>) {
+        let mut exports = match get_exporter(batch[0]).and_then(|name| view.find_peer(name)) {
+            Some(holder) => Box::pin(self.export_transfers(view, &holder, batch)).await.into_iter(),
+            None => Default::default(),
         };
-        let HeldContent { partition, name, .. } = *held;
-        (
-            Replicate {
-                partition,
-                name,
-                source: held.receipt.clone(),
-                transfer,
-                record,
-                is_optional,
-            },
-            lease,
-        )
+        let mut leases = Vec::new();
+        let create_request = |held: &&HeldContent| {
+            let exported = exports.next().and_then(Result::ok);
+            leases
+                .extend(exported.iter().map(|export| self.payloads.lease_payload(&export.payload)));
+            let transfer = exported.or_else(|| Some(held.transfer.as_ref()?.0.clone()));
+            let (partition, name, source) = (held.partition, held.name, held.receipt.clone());
+            Replicate { partition, name, source, transfer, record: None, is_optional }
+        };
+        (batch.iter().map(create_request).collect(), leases)
     }
 
-    /// Asks the local holder for the delta against the parent. Without it, the receiver negotiates.
-    async fn export_transfer(
-        self: &Arc<Self>,
+    /// Asks `holder` for the deltas against the parents, as far as it answers. Without one, the receiver
+    /// negotiates.
+    async fn export_transfers(
+        &self,
         view: &Arc<View>,
-        held: &HeldContent,
-    ) -> Option<Transfer> {
-        let holder = view.find_peer(&held.receipt.as_ref().filter(|_| !held.is_copy)?.node)?;
-        let bases = Vec::from_iter(held.name.parent);
-        let accepts_snapshot = bases.is_empty() || held.name.content.size < BULK_BYTES_MIN;
-        self.exporter
-            .export_from(view, &holder, ExportItem::new(held.name, bases, accepts_snapshot))
-            .await
-            .ok()
+        holder: &Arc<Peer>,
+        batch: &[&HeldContent],
+    ) -> Vec<Outcome<Transfer>> {
+        let create_item = |&&HeldContent { name, .. }: &&HeldContent| {
+            let accepts_snapshot = name.parent.is_none() || name.content.size < BULK_BYTES_MIN;
+            ExportItem::new(name, Vec::from_iter(name.parent), accepts_snapshot)
+        };
+        let mut transfers = Vec::new();
+        while transfers.len() < batch.len() {
+            let items = batch[transfers.len()..].iter().map(create_item).collect();
+            match self.rpc.call_peer(view, holder, ExportContents { items }).await {
+                Ok(reply) if !reply.is_empty() => transfers.extend(reply),
+                _ => break,
+            }
+        }
+        transfers
     }
 
     /// Lets the deliveries to slower sites finish after the save is acknowledged.

@@ -1,6 +1,7 @@
 //! The save protocol: store locally, deliver to every other site, and acknowledge when the records
 //! are durable at this site and one other.
 
+mod batches;
 mod coordinator;
 mod copies;
 mod delivery;
@@ -9,6 +10,7 @@ mod participant;
 mod prepare;
 mod rounds;
 
+pub(crate) use batches::{ReplicateBatch, StoreBatch};
 pub(crate) use coordinator::SaveCoordinator;
 pub(crate) use copies::AcknowledgeCopies;
 pub(crate) use id_secret::EnsureIdSecret;

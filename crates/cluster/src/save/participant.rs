@@ -14,6 +14,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::batches::send_batch;
 use crate::content::{
     AcknowledgementStart, BULK_BYTES_MIN, BaseUse, ContentId, ContentName, Exporter, Fallback,
     Fetcher, Holder, INTERACTIVE_SAVE_BYTES_MAX, OfferedEncoding, OutgoingPush, Payload,
@@ -255,10 +256,7 @@ impl Request for Replicate {
     }
 
     async fn serve(self, participant: &Arc<SaveParticipant>, view: &Arc<View>) -> Outcome<Receipt> {
-        let _incoming = participant.incoming_count.add_value(1);
-        if participant.incoming_count.get_sum() > INCOMING_COUNT_MAX {
-            return Err(Failure::Overloaded);
-        }
+        let _incoming = participant.admit_delivery()?;
         participant.check_site_contact(view, self.partition, self.record.is_some()).await?;
         let start = participant.holder.begin_acknowledgement()?;
         let is_snapshot = self.transfer.as_ref().is_some_and(|transfer| transfer.base.is_none());
@@ -286,8 +284,8 @@ impl Request for Replicate {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct CommitAtSite {
     pub(super) record: RecordReference,
-    /// In groups, of which each has the bases of later ones.
-    pub(super) stages: Vec<Vec<Replicate>>,
+    /// In groups of batches, of which each group has the bases of later ones.
+    pub(super) stages: Vec<Vec<Vec<Replicate>>>,
     /// Those of the contents that were delivered earlier.
     pub(super) receipts: Vec<(Receipt, ContentId)>,
     pub(super) origin_receipts: Vec<Receipt>,
@@ -307,12 +305,13 @@ impl Request for CommitAtSite {
     const IS_EPOCH_BOUND: bool = true;
 
     fn is_bulk(&self) -> bool {
-        let inline_bytes: u64 = self.stages.iter().flatten().map(Replicate::get_inline_bytes).sum();
+        let inline_bytes: u64 =
+            self.stages.iter().flatten().flatten().map(Replicate::get_inline_bytes).sum();
         self.record.get_work_bytes() >= BULK_BYTES_MIN || inline_bytes > INTERACTIVE_SAVE_BYTES_MAX
     }
 
     fn get_work_bytes(&self) -> u64 {
-        let sizes = self.stages.iter().flatten().map(|request| request.name.content.size);
+        let sizes = self.stages.iter().flatten().flatten().map(|request| request.name.content.size);
         sizes.fold(self.record.get_work_bytes(), u64::saturating_add)
     }
 
@@ -322,22 +321,23 @@ impl Request for CommitAtSite {
         view: &Arc<View>,
     ) -> Outcome<Vec<Receipt>> {
         let Self { record, stages, mut receipts, origin_receipts } = self;
-        let forward = |request: Replicate| async move {
-            match request.send_to_site(&participant.rpc, view, view.get_site()).await {
-                Ok(receipt) => Ok((receipt, request.name.get_id())),
-                // The origin would attribute any other kind of failure to this node.
-                Err(failure @ (Failure::Full(_) | Failure::OwnerDown)) => Err(failure),
-                Err(failure) => Err(Failure::NoReply(failure.to_string())),
-            }
+        let forward = |batch: Vec<Replicate>| async move {
+            // The origin would attribute any other kind of failure to this node.
+            let convert_failure = |failure| match failure {
+                Failure::Full(_) | Failure::OwnerDown => failure,
+                _ => Failure::NoReply(failure.to_string()),
+            };
+            let target = (view, view.get_site());
+            send_batch(&participant.rpc, target, &batch).await.map_err(convert_failure)
         };
-        if let Some(first) = stages.iter().flatten().next() {
+        if let Some(first) = stages.iter().flatten().flatten().next() {
             // A node that is cut from its site would become the fallback holder of every content.
             participant.check_site_contact(view, first.partition, true).await?;
         }
         for stage in stages {
             // One failure does not cancel the others, whose deltas would cross the WAN again.
             for outcome in join_all(stage.into_iter().map(forward)).await {
-                receipts.push(outcome?);
+                receipts.extend(outcome?);
             }
         }
         let distinct_receipts = collect_distinct(receipts.iter().map(|(receipt, _)| receipt));
@@ -365,16 +365,16 @@ pub(super) fn check_local_quorum(view: &View, partition: Partition) -> Outcome<(
 #[derive(new)]
 #[allow(clippy::too_many_arguments)]
 pub(crate) struct SaveParticipant {
-    executor: Arc<Executor>,
+    pub(super) executor: Arc<Executor>,
     rpc: Arc<Rpc>,
-    store: Arc<ContentDisks>,
+    pub(super) store: Arc<ContentDisks>,
     replicator: Arc<Replicator>,
     pub(super) holder: Arc<Holder>,
     payloads: Arc<Payloads>,
     exporter: Arc<Exporter>,
     push_sender: Arc<PushSender>,
     push_receiver: Arc<PushReceiver>,
-    fetcher: Arc<Fetcher>,
+    pub(super) fetcher: Arc<Fetcher>,
     fallback: Arc<Fallback>,
     inline_bytes_max: usize,
     #[new(default)]
@@ -382,6 +382,14 @@ pub(crate) struct SaveParticipant {
 }
 
 impl SaveParticipant {
+    /// Counts a delivery while the result exists.
+    pub(super) fn admit_delivery(&self) -> Outcome<impl Send + use<>> {
+        let guard = self.incoming_count.add_value(1);
+        (self.incoming_count.get_sum() <= INCOMING_COUNT_MAX)
+            .then_some(guard)
+            .ok_or(Failure::Overloaded)
+    }
+
     /// Fails if this node is cut from its site's replicas of `partition`. They could not confirm its
     /// receipt, and every retry of the save would choose this holder again.
     ///

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use deltastore_delta::ReadAt;
 use deltastore_model::api::BodyFormat;
 use deltastore_model::limits::{CHANGE_ENTRY_COUNT_MAX, CONTENT_BYTES_MAX};
 use deltastore_model::{
@@ -14,18 +15,21 @@ use deltastore_model::{
 use deltastore_scheduler::JobContext;
 use deltastore_store::{ContentInput, LockCheck};
 use futures::FutureExt;
+use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use tokio::time::Instant;
 
+use super::batches::{SmallUpload, compute_weight, plan_batches, store_batch};
 use super::coordinator::{HeldContent, SaveCoordinator};
 use super::participant::{StoreContent, StoredContent, check_local_quorum};
 use crate::api::{
     EntryRequest, EntrySource, SaveOutcome, StageRequest, StagedContent, StorageBase, Upload,
     UploadPlan,
 };
-use crate::content::{ContentName, PushPlan, PushedUpload, UploadStream};
+use crate::content::{BULK_BYTES_MIN, ContentName, PushPlan, PushedUpload, UploadStream};
+use crate::executor::STEP_BYTES;
 use crate::replication::ENTRY_WORK_BYTES;
-use crate::rpc::{REQUEST_TIMEOUT, compute_transfer_timeout, retry_until};
+use crate::rpc::{REQUEST_TIMEOUT, View, compute_transfer_timeout, retry_until};
 
 /// Uploads of one request that are stored at a time. They share syncs.
 const STORE_CONCURRENCY: usize = 256;
@@ -319,26 +323,91 @@ impl SaveCoordinator {
             Some(estimate_size(&request.upload, &lineage.as_ref().ok()?.0))
         });
         JobContext::get_current().raise_size(sizes.sum());
-        let stage = |(index, (request, lineage)): (usize, (StageRequest, Result<(Lineage, _)>))| {
-            let (coordinator, start_time) = (self.clone(), select_start_time(start_time, index));
-            self.executor.run_parallel(async move {
-                let (lineage, _) = lineage?;
-                if let Some(hash) = request.upload.expected_hash {
-                    coordinator.purged.check_save(&request.path, (lineage.key, hash))?;
+        let (view, mut results) = (self.rpc.get_view(), Vec::with_capacity(requests.len()));
+        let mut uploads = Vec::new();
+        for (index, (request, lineage)) in requests.into_iter().zip(lineages).enumerate() {
+            match lineage.and_then(|(lineage, _)| self.check_staging(&view, &request, lineage)) {
+                Ok(lineage) => {
+                    let small = self.create_small_upload(&request.upload, lineage);
+                    let owner =
+                        || (lineage.partition, &view.get_site().get_owner(lineage.key).name);
+                    let weight =
+                        compute_weight(small.as_ref().map_or(0, SmallUpload::get_job_bytes));
+                    uploads.push((
+                        small.as_ref().map(|_| owner()),
+                        weight,
+                        (small, (index, request, lineage)),
+                    ));
                 }
-                // The client tries another node at once, instead of waiting for retries here.
-                check_local_quorum(&coordinator.rpc.get_view(), lineage.partition)?;
-                let (copied_from, has_base) =
-                    (request.upload.copied_from.clone(), request.base.is_some());
-                let stored = coordinator.store_upload(request.upload, lineage, false, start_time);
-                Ok(StagedContent { copied_from, has_base, ..stored.await? })
-            })
+                Err(error) => results.push((index, Err(error))),
+            }
+        }
+        let stage = |(index, batch)| {
+            let start_time = select_start_time(start_time, index);
+            self.executor.run_parallel(self.clone().stage_batch(batch, start_time))
         };
-        stream::iter(requests.into_iter().zip(lineages).enumerate())
-            .map(stage)
-            .buffered(STORE_CONCURRENCY)
-            .collect()
-            .await
+        let batches = stream::iter(plan_batches(uploads, STEP_BYTES)).enumerate().map(stage);
+        results.extend(batches.buffer_unordered(STORE_CONCURRENCY).concat().await);
+        results.sort_unstable_by_key(|(index, _)| *index);
+        results.into_iter().map(|(_, result)| result).collect()
+    }
+
+    fn check_staging(
+        &self,
+        view: &View,
+        request: &StageRequest,
+        lineage: Lineage,
+    ) -> Result<Lineage> {
+        if let Some(hash) = request.upload.expected_hash {
+            self.purged.check_save(&request.path, (lineage.key, hash))?;
+        }
+        // The client tries another node at once, instead of waiting for retries here.
+        check_local_quorum(view, lineage.partition)?;
+        Ok(lineage)
+    }
+
+    fn create_small_upload(&self, upload: &Upload, lineage: Lineage) -> Option<SmallUpload> {
+        let (Lineage { key, base, .. }, ContentInput::Raw(blob)) = (lineage, &upload.input) else {
+            return None;
+        };
+        let size = blob.get_length().max(base.map_or(0, |base| base.size));
+        if size >= BULK_BYTES_MIN.min(self.inline_bytes_max as u64) || upload.stream.is_some() {
+            return None;
+        }
+        let parent = base.filter(|base| !self.purged.contains((key, base.hash)));
+        // A temporary file is not read on this thread.
+        let bytes = blob.as_slice().and_then(|_| blob.read_bytes(0, usize::MAX).ok())?;
+        Some(SmallUpload { key, parent, expected_hash: upload.expected_hash, bytes })
+    }
+
+    /// Stores one result of `plan_batches`, and returns each result with the index of its request.
+    async fn stage_batch(
+        self: Arc<Self>,
+        batch: Vec<(Option<SmallUpload>, (usize, StageRequest, Lineage))>,
+        start_time: Instant,
+    ) -> Vec<(usize, Result<StagedContent>)> {
+        let (uploads, requests): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+        let stored = match Vec::from_iter(uploads.into_iter().flatten()) {
+            uploads if uploads.len() < 2 => vec![None],
+            uploads => store_batch(&self.rpc, requests[0].2.partition, uploads).await,
+        };
+        let (mut results, mut singles, this) = (Vec::new(), Vec::new(), &self);
+        for ((index, StageRequest { upload, base, .. }, lineage), stored) in
+            requests.into_iter().zip(stored)
+        {
+            let (copied_from, has_base) = (upload.copied_from.clone(), base.is_some());
+            if let Some((name, receipt)) = stored {
+                let staged = StagedContent { name, receipt, copied_from, has_base, transfer: None };
+                results.push((index, Ok(staged)));
+                continue;
+            }
+            singles.push(async move {
+                let stored = this.store_upload(upload, lineage, false, start_time).await;
+                (index, stored.map(|stored| StagedContent { copied_from, has_base, ..stored }))
+            });
+        }
+        results.extend(join_all(singles).await);
+        results
     }
 
     async fn find_lineages(
@@ -383,15 +452,28 @@ impl SaveCoordinator {
             let (source, lineage) = sources.swap_remove(0);
             return Ok(vec![self.hold_content(source, lineage, true, start_time).await?]);
         }
-        let hold = |(index, (source, lineage))| {
-            let (coordinator, start_time) = (self.clone(), select_start_time(start_time, index));
+        let (mut contents, mut uploads) = (Vec::with_capacity(sources.len()), Vec::new());
+        for (index, (source, lineage)) in sources.into_iter().enumerate() {
+            contents.push(match source {
+                EntrySource::Upload(_) => {
+                    uploads.push((index, source, lineage));
+                    None
+                }
+                _ => self.hold_content(source, lineage, false, start_time).await?,
+            });
+        }
+        let hold = |(rank, (index, source, lineage))| {
+            let (coordinator, start_time) = (self.clone(), select_start_time(start_time, rank));
             self.executor.run_parallel(async move {
-                coordinator.hold_content(source, lineage, false, start_time).await
+                (index, coordinator.hold_content(source, lineage, false, start_time).await)
             })
         };
         let results: Vec<_> =
-            stream::iter(sources).enumerate().map(hold).buffered(STORE_CONCURRENCY).collect().await;
-        results.into_iter().collect()
+            stream::iter(uploads).enumerate().map(hold).buffered(STORE_CONCURRENCY).collect().await;
+        for (index, held) in results {
+            contents[index] = held?;
+        }
+        Ok(contents)
     }
 
     async fn hold_content(
