@@ -7,7 +7,7 @@ use deltastore_model::api::{LogExport, LogExportRequest, parse_purge_path};
 use deltastore_model::{ChangeId, HistoryId, LogHead, Partition};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
-use crate::create::CONCURRENT_REQUEST_COUNT;
+use crate::create::CONCURRENT_PARTITION_COUNT;
 use crate::directory::PARTITIONS;
 use crate::manifest::Snapshot;
 use crate::remote::Remote;
@@ -47,7 +47,7 @@ impl Remote<'_> {
         let history_id = previous.map(|snapshot| snapshot.history_id);
         stream::iter(PARTITIONS)
             .map(|partition| self.check_partition(partition, history_id))
-            .buffer_unordered(CONCURRENT_REQUEST_COUNT)
+            .buffer_unordered(CONCURRENT_PARTITION_COUNT)
             .try_collect()
             .await
     }

@@ -21,6 +21,7 @@ use deltastore_system::run_blocking;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use jiff::Timestamp;
 use serde::Serialize;
+use tokio::sync::Semaphore;
 
 use crate::check::needs_recovery;
 use crate::directory::{ContentId, PARTITIONS, get_content_id};
@@ -35,6 +36,8 @@ const POSITION_NAME: &str = "backup.1";
 /// The catalog's metadata that ends a run. It has no value.
 const RUN_NAME: &str = "backup-run.1";
 pub(crate) const CONCURRENT_REQUEST_COUNT: usize = 16;
+/// A page of a log takes three round trips between sites, and most partitions have nothing new.
+pub(crate) const CONCURRENT_PARTITION_COUNT: usize = 128;
 pub(crate) const REQUEST_ID_COUNT_MAX: usize = 1024;
 /// A node can refuse a purged content before its site has the record of the purge.
 const PURGE_RECORD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -77,6 +80,8 @@ struct Run<'a> {
     repairs: bool,
     /// Whether the directory is new, or its last run read an abandoned site.
     accepts_abandoned_site: bool,
+    /// Bounds the memory of the changes that are being copied.
+    change_permits: Semaphore,
 }
 
 impl Run<'_> {
@@ -111,6 +116,7 @@ impl Run<'_> {
         partition: Partition,
         ids: impl Iterator<Item = ChangeId>,
     ) -> Result<()> {
+        let _permit = self.change_permits.acquire().await?;
         self.copy_versions(partition, &Vec::from_iter(ids.map(|id| id.get_version_id(0)))).await
     }
 
@@ -153,7 +159,7 @@ impl Run<'_> {
         let others = stream::iter(PARTITIONS.filter(|&partition| partition != first));
         let copies = others.map(|partition| self.copy_partition(partition));
         let mut pages: Vec<_> =
-            copies.buffer_unordered(CONCURRENT_REQUEST_COUNT).try_collect().await?;
+            copies.buffer_unordered(CONCURRENT_PARTITION_COUNT).try_collect().await?;
         if !first_page.1.is_abandoned {
             // Denials must map through each branch that was created since the first page.
             let access: AccessReply = self.remote.client.get_json("/v1/access").await?;
@@ -317,7 +323,8 @@ impl Backup {
         let previous = read_manifest(&self.path)?.snapshot;
         let accepts_abandoned_site = previous.is_none_or(|snapshot| snapshot.is_abandoned);
         let remote = Remote { client, backup: self };
-        let run = Run { backup: self, remote, repairs, accepts_abandoned_site };
+        let change_permits = Semaphore::new(CONCURRENT_REQUEST_COUNT);
+        let run = Run { backup: self, remote, repairs, accepts_abandoned_site, change_permits };
         match self.complete_run(&run, report).await {
             Err(error) if needs_recovery(&error) => {
                 self.check_stores()?;

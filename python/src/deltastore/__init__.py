@@ -27,8 +27,10 @@ from .errors import (
     UnknownParentError,
 )
 from .records import (
+    Branch,
     Change,
     ChangeEntry,
+    FileDifference,
     ListedFile,
     Lock,
     LockGrant,
@@ -41,6 +43,7 @@ from .records import (
 )
 
 __all__ = [
+    "Branch",
     "Change",
     "ChangeEntry",
     "Client",
@@ -48,6 +51,7 @@ __all__ = [
     "CursorExpiredError",
     "DeltastoreError",
     "FileChangedError",
+    "FileDifference",
     "ForbiddenError",
     "ForkedError",
     "HashMismatchError",

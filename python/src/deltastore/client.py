@@ -24,8 +24,10 @@ from ._source import CHUNK_BYTES, open_source
 from ._staging import compute_parent_work, stage_entries
 from ._transport import NETWORK_ERRORS, Transport, build_target
 from .records import (
+    Branch,
     Change,
     ChangeEntry,
+    FileDifference,
     Json,
     ListedFile,
     Lock,
@@ -452,12 +454,62 @@ class Client:
             raise errors.NotFoundError(f"{change=} has no version under {prefix=}")
         return list(map(records.parse_version, versions))
 
+    def get_change_number(self, prefix: str, *, at: datetime | None = None) -> int:
+        """Return the depot's number at a past time, by default with every save of this site."""
+        time_text, directory = at and at.astimezone().isoformat(), _format_directory(prefix)
+        return int(self._get_json("position", prefix=directory, at=time_text)["number"])
+
     def get_tree(self, prefix: str, number: int) -> list[ListedFile]:
         """Return the files under prefix at a change number. A file's newest head is its last."""
         files = _read_under_prefix(
             prefix, lambda text: self._read_pages("files", "tree", prefix=text, number=number)
         )
         return list(map(records.parse_listed_file, files))
+
+    def compare_trees(self, prefix: str, old: int | str, new: int | str) -> list[FileDifference]:
+        """Return the files under the directory prefix that differ between two numbers or tags."""
+        directory = _format_directory(prefix)
+        query: Json = {"prefix": directory}
+        for side, tree in (("from", old), ("to", new)):
+            is_tag = isinstance(tree, str)
+            selector: Json = {"tag" if is_tag else "number": tree}
+            base = self._get_json("tree/base", prefix=directory, **selector)
+            _check_complete(base)
+            if is_tag:
+                _check_tag_covers(base["tag"], prefix)
+            query[f"{side}_tag" if is_tag else side] = tree
+        differences = map(records.parse_difference, self._read_pages("files", "diff", **query))
+        return sorted(differences, key=lambda difference: difference.path.casefold())
+
+    def create_branch(
+        self,
+        source: str,
+        destination: str,
+        *,
+        number: int | None = None,
+        message: str = "",
+        takes_newest: bool = False,
+        idempotency_key: str | None = None,
+    ) -> Branch:
+        """Make destination, a new directory of the same depot, inherit source at number.
+
+        number defaults to get_change_number. A conflict in source raises MultipleHeadsError,
+        unless takes_newest selects its newest head. An equal branch without saves is returned.
+        """
+        request = {
+            "source": source,
+            "destination": destination,
+            "number": number,
+            "message": message,
+            "takes_newest": takes_newest,
+        }
+        reply = self._send_json("POST", build_target("branches"), request, idempotency_key)
+        return records.parse_branch(reply["branch"])
+
+    def list_branches(self, prefix: str = "") -> list[Branch]:
+        """Return the branches that lie under the directory prefix or contain it, oldest first."""
+        reply = self._get_json("branches", prefix=_format_directory(prefix))
+        return list(map(records.parse_branch, reply["branches"]))
 
     def lock_files(self, *paths: str, workspace: str) -> LockGrant:
         """Lock all paths for this user in workspace, or raise LockedError and lock none."""

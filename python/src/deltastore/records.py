@@ -53,6 +53,30 @@ class ListedFile:
 
 
 @dataclass(frozen=True)
+class FileDifference:
+    """The heads of a file in two trees, deletions included. A tree without the file has none."""
+
+    path: str
+    old_heads: tuple[Version, ...]
+    new_heads: tuple[Version, ...]
+
+
+@dataclass(frozen=True)
+class Branch:
+    destination: str
+    source: str
+    source_number: int
+    """The change number of the tree that it inherits."""
+    number: int
+    """The number of the change that created it."""
+    id: str
+    author: str
+    message: str
+    site: str
+    time: datetime
+
+
+@dataclass(frozen=True)
 class Tag:
     name: str
     prefix: str
@@ -150,6 +174,11 @@ def get_parent_ids(parents: Iterable[Version | str]) -> list[str]:
     return [parent if isinstance(parent, str) else parent.id for parent in parents]
 
 
+def _list_versions(item: Json) -> list[Json]:
+    """Return the versions in a difference, a file or a version."""
+    return [*item["from"], *item["to"]] if "to" in item else list(item.get("heads", [item]))
+
+
 def join_changes(page: Json, field_name: str) -> list[Json]:
     """Return the items of page. Versions get the fields that it states once for each change."""
     items: list[Json] = page[field_name]
@@ -158,7 +187,7 @@ def join_changes(page: Json, field_name: str) -> list[Json]:
         if "change" in page
         else page.get("changes")
     ):
-        for version in (version for item in items for version in item.get("heads", [item])):
+        for version in (version for item in items for version in _list_versions(item)):
             change = changes[version["change"]]
             names = change.keys() & {"author", "message", "site", "time", "forced"}
             version.update({name: change[name] for name in names})
@@ -193,6 +222,15 @@ def parse_version(document: Json) -> Version:
 
 def parse_listed_file(document: Json) -> ListedFile:
     return ListedFile(document["path"], tuple(map(parse_version, document["heads"])))
+
+
+def parse_difference(document: Json) -> FileDifference:
+    old_heads, new_heads = (tuple(map(parse_version, document[side])) for side in ("from", "to"))
+    return FileDifference(document["path"], old_heads, new_heads)
+
+
+def parse_branch(document: Json) -> Branch:
+    return Branch(**_select_fields(Branch, document))
 
 
 def parse_tag(document: Json) -> Tag:
