@@ -71,14 +71,14 @@ impl Request for GetTreeDigests {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct FindSharedNumber(pub String, pub ChangeNumber);
+pub(crate) struct FindSharedNumber(pub String, pub ChangeNumber, pub PathSet);
 
 impl Request for FindSharedNumber {
     type Handler = Trees;
     type Reply = ChangeNumber;
 
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let find = move |catalog: &Catalog| catalog.find_shared_number(&self.0, self.1);
+        let find = move |catalog: &Catalog| catalog.find_shared_number(&self.0, self.1, &self.2);
         trees.catalog.run_job(false, find).await
     }
 }

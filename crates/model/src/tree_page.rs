@@ -53,7 +53,7 @@ struct HeadFields {
 pub struct TreePageHeader {
     pub next_cursor: Option<String>,
     /// In place of the files of a large tree: a slightly lower number, whose pages other clients request
-    /// too. The tree is those pages and the difference from them. A request with `from` never gets it.
+    /// too. The tree is that one, which may name another, and the difference from it. A request with `from` never gets it.
     pub shared_number: Option<ChangeNumber>,
 }
 

@@ -241,7 +241,7 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
     let first = check_tree(&depot.client, &TreeSelector::Number(first_number)).await;
     // A small change that is a shared number itself has pages of its own.
     let is_shared =
-        |digest: &str| u64::from_le_bytes(digest.parse::<LogDigest>().unwrap().0) % 8192 < 6;
+        |digest: &str| u64::from_le_bytes(digest.parse::<LogDigest>().unwrap().0) % 256 < 6;
     let (mut shared_number, mut number) = (first_number, depot.save_random_change(random).await);
     while is_shared(&depot.client.get_position(PREFIX, number).await.unwrap().digest) {
         (shared_number, number) = (number, depot.save_random_change(random).await);
@@ -285,6 +285,23 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
     depot.cluster.kill_node("a2");
     assert!(read_tree(client, &first.0).await == files);
     check_tree(client, &TreeSelector::Heads).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tree_is_merged_from_the_shared_numbers_of_several_levels() {
+    let (mut depot, random) = (Depot::start().await, &mut StdRng::seed_from_u64(4));
+    let create_files = |count, is_deletion| {
+        (0..count).map(move |index| (format!("a/{index}"), [is_deletion, false]))
+    };
+    depot.save_files(create_files(33_000, false)).await;
+    // Each of these is shared at the first level, and at the second with a probability of 1 in 16.
+    for is_deletion in [true, false, true] {
+        depot.save_files(create_files(256, is_deletion)).await;
+    }
+    depot.save_files(create_files(3, false)).await;
+    let (number, client) = (depot.save_random_change(random).await, &depot.client);
+    let files = read_tree(client, &Tree::at_number(PREFIX, number)).await;
+    assert!(files == read_json_tree(client, number).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]

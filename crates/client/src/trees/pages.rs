@@ -1,12 +1,14 @@
 //! Fetches the compact pages of numbered trees, from the nodes that cache them.
 
 use std::collections::BTreeMap;
+use std::mem::replace;
 
 use bytes::Bytes;
 use deltastore_model::api::{BATCH_ENTRY_COUNT_MAX, TreeFilesRequest, TreePageQuery};
 use deltastore_model::{
     ChangeNumber, FilePath, TreePageHeader, decode_tree_page, decode_tree_page_header, fold_path,
 };
+use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use hyper::Method;
@@ -57,9 +59,9 @@ impl Client {
         query: &TreePageQuery,
         index: usize,
     ) -> Result<(TreePageHeader, Bytes)> {
-        let key = blake3::hash(fold_path(&query.prefix).as_bytes()).into();
+        let key = blake3::hash(format!("{}@{}", fold_path(&query.prefix), query.number).as_bytes());
         let request = Request::new(Method::GET, "/v1/tree/pages").with_query(query);
-        self.fetch_page(Route::SharedRange(key, index), request).await
+        self.fetch_page(Route::SharedRange(key.into(), index), request).await
     }
 
     /// Yields the pages of `query`, whose cursor is that of the page `first_index`.
@@ -106,16 +108,28 @@ impl Client {
         prefix: &str,
         number: ChangeNumber,
     ) -> Result<FileStream> {
-        let query = TreePageQuery { prefix: prefix.into(), number, ..Default::default() };
-        let (header, page) = self.fetch_indexed_page(&query, 0).await?;
-        if let Some(shared_number) = header.shared_number {
-            let difference = self.fetch_difference(prefix, [shared_number, number]).await?;
-            let pages = self.stream_pages(TreePageQuery { number: shared_number, ..query }, 0);
-            return Ok(apply_overrides(pages, difference).boxed());
-        }
-        let query = TreePageQuery { cursor: header.next_cursor, ..query };
+        let mut query = TreePageQuery { prefix: prefix.into(), number, ..Default::default() };
+        let mut steps = Vec::new();
+        let (cursor, page) = loop {
+            let (header, page) = self.fetch_indexed_page(&query, 0).await?;
+            match header.shared_number {
+                None => break (header.next_cursor, page),
+                Some(shared_number) if shared_number < query.number => {
+                    steps.push([shared_number, replace(&mut query.number, shared_number)]);
+                }
+                Some(shared_number) => {
+                    let problem = format!("shared_number={shared_number} is not below number={}", query.number);
+                    return Err(Error::InvalidReply(problem));
+                }
+            }
+        };
+        let fetches = steps.into_iter().rev().map(|numbers| self.fetch_difference(prefix, numbers));
+        let mut overrides = FileMap::new();
+        try_join_all(fetches).await?.iter_mut().for_each(|later| overrides.append(later));
+        let query = TreePageQuery { cursor, ..query };
         let later_pages = query.cursor.is_some().then(|| self.stream_pages(query, 1));
-        Ok(stream::once(decode_page(page)).chain(stream::iter(later_pages).flatten()).boxed())
+        let pages = stream::once(decode_page(page)).chain(stream::iter(later_pages).flatten());
+        Ok(apply_overrides(pages, overrides).boxed())
     }
 
     /// Returns each of `paths`, which are in one depot, with its heads at `number`.

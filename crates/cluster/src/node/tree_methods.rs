@@ -66,13 +66,14 @@ impl Node {
         run_until(deadline, self.trees.get_tree_digests(depot, number)).await
     }
 
-    /// Returns the number up to `number` whose pages the listings of that tree share, or 0.
+    /// See `Catalog::find_shared_number`.
     pub async fn find_shared_number(
         &self,
         depot: &str,
         number: ChangeNumber,
+        paths: PathSet,
     ) -> Result<ChangeNumber> {
-        let request = FindSharedNumber(depot.into(), number);
+        let request = FindSharedNumber(depot.into(), number, paths);
         self.trees.call_replica(depot, NumberQuery::Number(number), request).await
     }
 

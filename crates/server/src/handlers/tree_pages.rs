@@ -70,7 +70,7 @@ fn describe_files(
     })
 }
 
-/// With `may_redirect`, the result names a shared number instead, if there is one and the page is not the last.
+/// With `may_redirect`, the result names a shared number instead, if the tree has one.
 /// It also returns whether the replica that read the page had `digests`.
 async fn build_tree_page(
     call: &mut Call,
@@ -78,16 +78,16 @@ async fn build_tree_page(
     may_redirect: bool,
 ) -> Result<(Vec<u8>, bool)> {
     let (node, [_, number]) = (&call.service.node, query.numbers);
-    let page = node.compare_trees(query.clone()).await?;
-    let is_current = page.digests == digests;
-    if may_redirect && page.next_cursor.is_some() {
+    if may_redirect && let FileSelection::ChangedWithin(paths, _) = &query.selection {
         let depot = query.prefix.get_depot().unwrap_or_default();
-        let shared_number = node.find_shared_number(depot, number).await?;
-        if (1..number).contains(&shared_number) {
+        let shared_number = node.find_shared_number(depot, number, paths.clone()).await?;
+        if shared_number > 0 {
             let header = TreePageHeader { next_cursor: None, shared_number: Some(shared_number) };
-            return Ok((encode_tree_page(&header, &[]), is_current));
+            return Ok((encode_tree_page(&header, &[]), true));
         }
     }
+    let page = node.compare_trees(query.clone()).await?;
+    let is_current = page.digests == digests;
     let next_cursor = page.next_cursor.as_ref().map(|cursor| call.seal_cursor(cursor));
     let header = TreePageHeader { next_cursor, shared_number: None };
     Ok(run_inline(page.files.len() > INLINE_FILE_COUNT_MAX, || {

@@ -1,41 +1,77 @@
 //! Two boundaries of a numbered tree: the number whose pages stand in for it, and the address from
 //! which this replica has other versions.
 
+use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 
-use deltastore_model::{ChangeNumber, NumberQuery, NumberedChange};
+use deltastore_model::{ChangeNumber, NumberQuery, NumberedChange, PathSet};
 
 use super::reader::SCAN_COUNT;
 use crate::catalog::Catalog;
+use crate::catalog::numbers::NumberRow;
+use crate::catalog::tables::Tables;
 use crate::{Result, StoreError};
 
-/// The mean number of versions between two shared numbers. A listing fetches the difference from the
-/// last one, and the first listing after a new one makes the site build all pages again.
-const SHARED_VERSION_INTERVAL: u64 = 8192;
+/// The least number of files of a tree, and the mean number of versions between its shared numbers.
+/// A listing fetches the difference from the last number of each level to that of the next. So only a
+/// short difference is its own, and the larger a tree is, the less often all its pages are built again.
+const SHARING_LEVELS: [(usize, u64); 3] = [(4097, 1 << 8), (1 << 15, 1 << 12), (1 << 20, 1 << 16)];
+
+impl Tables {
+    /// A change is shared with a probability that is proportional to its versions and decided by its
+    /// digest, so all replicas agree. It is then also shared at every lower level. A branch always is.
+    fn is_shared(&self, row: &NumberRow, interval: u64) -> Result<bool> {
+        if row.number == 0 || self.find_row_branch(row).is_some() {
+            return Ok(true);
+        }
+        let entry_count =
+            self.visit_version(row.change_address, |first| Ok(first.header.entry_count))?;
+        Ok(u64::from_le_bytes(row.digest.0) % interval < entry_count as u64)
+    }
+
+    /// Returns whether `paths` have `file_count` files, of any number but without later branches.
+    fn has_file_count(&self, paths: &PathSet, number: ChangeNumber, file_count: usize) -> Result<bool> {
+        let mut remaining_counts = 1..file_count;
+        let mut count_file = |_| {
+            Ok(remaining_counts.next().map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
+        };
+        for range in paths.get_ranges() {
+            if self.scan_files(range, number, &mut count_file)?.is_break() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
 
 impl Catalog {
-    /// Returns the highest shared number up to `number`, or 0. A change is shared with a probability
-    /// that is proportional to its versions and decided by its digest, so all replicas agree. A branch
-    /// always is.
-    pub fn find_shared_number(&self, depot: &str, number: ChangeNumber) -> Result<ChangeNumber> {
+    /// Returns the lower number from which a listing of `paths` at `number` starts, or 0 for none.
+    pub fn find_shared_number(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+        paths: &PathSet,
+    ) -> Result<ChangeNumber> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
-        tables.require_number_row(depot, number)?;
-        let (state, mut remaining) = (tables.get_depot_state(depot)?, 1..number + 1);
-        while !remaining.is_empty() {
-            let start = remaining.start.max(remaining.end.saturating_sub(SCAN_COUNT as u64));
-            for row in
-                tables.list_number_rows(depot, start..remaining.end, SCAN_COUNT)?.iter().rev()
-            {
-                if tables.find_row_branch(row).is_some() {
-                    return Ok(row.number);
-                }
-                let entry_count = tables
-                    .visit_version(row.change_address, |first| Ok(first.header.entry_count))?;
-                if u64::from_le_bytes(row.digest.0) % SHARED_VERSION_INTERVAL < entry_count as u64 {
-                    return Ok(row.number);
-                }
+        let own_row = tables.require_number_row(depot, number)?;
+        for (file_count_min, interval) in SHARING_LEVELS {
+            if tables.is_shared(&own_row, interval)? {
+                continue;
+            } else if !tables.has_file_count(paths, number, file_count_min)? {
+                break;
             }
-            remaining = state.trim_numbers(remaining.start..start);
+            let (state, mut remaining) = (tables.get_depot_state(depot)?, 1..number);
+            while !remaining.is_empty() {
+                let start = remaining.start.max(remaining.end.saturating_sub(SCAN_COUNT as u64));
+                let rows = tables.list_number_rows(depot, start..remaining.end, SCAN_COUNT)?;
+                for row in rows.iter().rev() {
+                    if tables.is_shared(row, interval)? {
+                        return Ok(row.number);
+                    }
+                }
+                remaining = state.trim_numbers(remaining.start..start);
+            }
+            break;
         }
         Ok(0)
     }
