@@ -32,9 +32,24 @@ pub fn normalize_text(text: &str) -> Cow<'_, str> {
     if text.is_ascii() { text.into() } else { text.nfc().collect() }
 }
 
+/// Accepts most valid paths. It has no branch that depends on a byte, so the compiler vectorizes it.
+fn is_plain_path(bytes: &[u8]) -> bool {
+    let is_plain = |byte: u8| (b' '..=b'~').contains(&byte) & (byte != b'\\');
+    let may_start_segment = |byte: u8| (byte != b'/') & (byte != b'.');
+    let [first, rest @ ..] = bytes else { return false };
+    let check_pair = |is_valid, (&previous, &byte): (&u8, &u8)| {
+        is_valid & is_plain(byte) & ((previous != b'/') | may_start_segment(byte))
+    };
+    let is_first_valid = is_plain(*first) & may_start_segment(*first);
+    bytes.iter().zip(rest).fold(is_first_valid, check_pair) && bytes.last() != Some(&b'/')
+}
+
 fn find_syntax_error(text: &str) -> Option<String> {
     if text.len() > PATH_BYTES_MAX {
         return Some(format!("has {} bytes, and the limit is {PATH_BYTES_MAX}", text.len()));
+    }
+    if is_plain_path(text.as_bytes()) {
+        return None;
     }
     if text.contains(|character: char| character == '\\' || character.is_control()) {
         return Some("contains a backslash or a control character; separate with '/'".into());
@@ -93,7 +108,15 @@ impl FilePath {
     }
 
     fn from_valid_text(text: &str) -> Self {
-        let (spelling, folded) = (Arc::<str>::from(text), fold_path(text));
+        let spelling = Arc::<str>::from(text);
+        if text.is_ascii() {
+            let mut folded = spelling.clone();
+            if text.bytes().any(|byte| byte.is_ascii_uppercase()) {
+                Arc::make_mut(&mut folded).make_ascii_lowercase();
+            }
+            return Self { spelling, folded };
+        }
+        let folded = fold_path(text);
         Self { folded: if folded == text { spelling.clone() } else { folded.into() }, spelling }
     }
 
@@ -219,6 +242,21 @@ impl PathPrefix {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_plain_path_is_valid() {
+        let alphabet = *b"a./\\\x1f\x7f ~";
+        for mut code in 0..alphabet.len().pow(6) {
+            let mut text = String::new();
+            while code > 0 {
+                text.push(alphabet[(code - 1) % alphabet.len()].into());
+                code = (code - 1) / alphabet.len();
+            }
+            let is_valid = !text.contains(['\\', '\x1f', '\x7f'])
+                && text.split('/').all(|segment| !matches!(segment, "" | "." | ".."));
+            assert_eq!(FilePath::parse(&text).is_ok(), is_valid, "{text:?}");
+        }
+    }
 
     #[test]
     fn unicode_tables_are_those_of_the_format() {

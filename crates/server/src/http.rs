@@ -29,3 +29,10 @@ pub fn check_limit(name: &str, value: u64, limit: u64) -> deltastore_model::Resu
 pub fn run_inline<T>(is_slow: bool, job: impl FnOnce() -> T) -> T {
     if is_slow { tokio::task::block_in_place(job) } else { job() }
 }
+
+/// Runs each poll of `future` like `run_inline`. A thread that computes for long may be the one that
+/// should poll the sockets, so that clients and peers would take this node for silent.
+pub async fn poll_inline<T>(is_slow: bool, future: impl Future<Output = T>) -> T {
+    let mut future = std::pin::pin!(future);
+    std::future::poll_fn(|context| run_inline(is_slow, || future.as_mut().poll(context))).await
+}

@@ -118,7 +118,10 @@ impl Client {
                     steps.push([shared_number, replace(&mut query.number, shared_number)]);
                 }
                 Some(shared_number) => {
-                    let problem = format!("shared_number={shared_number} is not below number={}", query.number);
+                    let problem = format!(
+                        "shared_number={shared_number} is not below number={}",
+                        query.number
+                    );
                     return Err(Error::InvalidReply(problem));
                 }
             }

@@ -114,15 +114,8 @@ impl Replicator {
     }
 
     fn find_other_heads(&self, record: &ChangeRecord) -> Outcome<Vec<(usize, Vec<VersionId>)>> {
-        let mut other_heads = Vec::new();
-        for (index, entry) in record.change.get_entries().iter().enumerate() {
-            let own_id = record.change.get_id().get_version_id(index);
-            let mut ids = self.catalog.access_store(|catalog| catalog.get_head_ids(&entry.path))?;
-            ids.retain(|id| *id != own_id);
-            if !ids.is_empty() {
-                other_heads.push((index, ids));
-            }
-        }
+        let mut other_heads =
+            self.catalog.access_store(|catalog| catalog.list_other_heads(&record.change))?;
         truncate_other_heads(&mut other_heads);
         Ok(other_heads)
     }

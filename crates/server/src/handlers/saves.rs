@@ -323,8 +323,18 @@ fn parse_entry(
 }
 
 pub async fn save_change(call: &mut Call) -> HandlerResult {
-    let CommitQuery { force, workspace, shelve } = call.parse_query()?;
+    let query = call.parse_query()?;
     let request: ChangeRequest = call.read_json(JSON_BODY_BYTES_MAX).await?;
+    let is_slow = request.entries.len() > INLINE_ENTRY_COUNT_MAX;
+    poll_inline(is_slow, Box::pin(commit_request(call, query, request))).await
+}
+
+async fn commit_request(
+    call: &mut Call,
+    query: CommitQuery,
+    request: ChangeRequest,
+) -> HandlerResult {
+    let CommitQuery { force, workspace, shelve } = query;
     let entry_count = request.entries.len();
     check_limit("entry_count", entry_count as u64, CHANGE_ENTRY_COUNT_MAX as u64)?;
     if entry_count == 0 {
@@ -340,13 +350,8 @@ pub async fn save_change(call: &mut Call) -> HandlerResult {
         }
     }
     let mut bases = resolve_bases(call, &references).await.into_iter();
-    let entries: Vec<_> = run_inline(entry_count > INLINE_ENTRY_COUNT_MAX, || {
-        request
-            .entries
-            .into_iter()
-            .map(|entry| parse_entry(call, entry, &mut bases))
-            .collect::<Result<_>>()
-    })?;
+    let entries = request.entries.into_iter().map(|entry| parse_entry(call, entry, &mut bases));
+    let entries: Vec<_> = entries.collect::<Result<_>>()?;
     let paths = entries.iter().map(|entry| entry.path.clone());
     let lock_check = create_lock_check(call, force, workspace, paths.zip(grants));
     let releases = entries.iter().map(|entry| &entry.path).zip(releases);

@@ -2,17 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use deltastore_model::{FilePath, Version, VersionId};
+use deltastore_model::{Change, FilePath, Version, VersionId};
 
 use super::Catalog;
 use super::file_state::{Addresses, FileState, Heads, OlderHeads};
 use super::tables::Tables;
 use super::trees::TreeReader;
-use crate::Result;
 use crate::cache::CachedValue;
+use crate::{Result, StoreError};
 
 /// A file with up to this many heads lists them in every state, and their ids are not cached.
 const FEW_HEAD_COUNT_MAX: usize = 32;
@@ -148,17 +149,40 @@ impl Catalog {
 
     /// Returns the ids of `get_heads`.
     pub fn get_head_ids(&self, path: &FilePath) -> Result<Vec<VersionId>> {
-        let (start, tables) = (self.enter_session()?, &self.tables);
+        self.list_head_ids(self.enter_session()?.session, path, &(0..0))
+    }
+
+    /// Returns the indexes of the entries of the stored `change` whose files have other heads, with
+    /// those heads.
+    pub fn list_other_heads(&self, change: &Change) -> Result<Vec<(usize, Vec<VersionId>)>> {
+        let start = self.enter_session()?;
+        let located = self.tables.locate_change(change.get_id())?.ok_or(StoreError::NotFound)?;
+        let (own_addresses, mut other_heads) = (located.get_addresses(), Vec::new());
+        for (index, entry) in change.get_entries().iter().enumerate() {
+            let ids = self.list_head_ids(start.session, &entry.path, &own_addresses)?;
+            other_heads.extend((!ids.is_empty()).then_some((index, ids)));
+        }
+        Ok(other_heads)
+    }
+
+    /// Leaves out the heads at `skipped_addresses`, and so need not read their records.
+    fn list_head_ids(
+        &self,
+        session: u64,
+        path: &FilePath,
+        skipped_addresses: &Range<u64>,
+    ) -> Result<Vec<VersionId>> {
+        let tables = &self.tables;
         let (state, inherited_heads) = tables.find_current_heads(path)?;
-        let heads = state.map(|state| tables.list_heads(&state)).transpose()?.unwrap_or_default();
+        let mut heads =
+            state.map(|state| tables.list_heads(&state)).transpose()?.unwrap_or_default();
+        heads.retain(|head| !skipped_addresses.contains(&head.address));
         let mut ids = Vec::with_capacity(heads.len());
         ids.extend(inherited_heads.iter().map(|head| head.id));
         for head in &heads {
             let read_id = || tables.visit_version(head.address, |version| Ok(version.compute_id()));
             ids.push(match heads.len() > FEW_HEAD_COUNT_MAX {
-                true => {
-                    self.head_ids.get_or_insert_with(&(start.session, head.address), read_id)?
-                }
+                true => self.head_ids.get_or_insert_with(&(session, head.address), read_id)?,
                 false => read_id()?,
             });
         }

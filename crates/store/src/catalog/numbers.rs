@@ -119,6 +119,13 @@ pub(super) struct LocatedChange {
     merge: Option<Box<BranchMerge>>,
 }
 
+impl LocatedChange {
+    /// Returns the range in which its records start.
+    pub fn get_addresses(&self) -> Range<u64> {
+        self.address..self.last_version_address + 1
+    }
+}
+
 impl Transaction<'_> {
     pub(super) fn load_depot(&mut self, depot: &str) -> Result<&mut DepotState> {
         if !self.depots.contains_key(depot) {
@@ -168,7 +175,7 @@ impl Transaction<'_> {
         }
         let depot = change.first_path.get_depot();
         self.load_depot(depot)?;
-        let addresses = change.address..change.last_version_address + 1;
+        let addresses = change.get_addresses();
         let row = self.append_number(depot, (change.id, change.stamp_digest), addresses, time_us);
         self.batch.put_unordered(&change_key, &encode_value(&row.number));
         if let Some(merge) = &change.merge {

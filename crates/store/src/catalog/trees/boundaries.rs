@@ -30,10 +30,17 @@ impl Tables {
     }
 
     /// Returns whether `paths` have `file_count` files, of any number but without later branches.
-    fn has_file_count(&self, paths: &PathSet, number: ChangeNumber, file_count: usize) -> Result<bool> {
+    fn has_file_count(
+        &self,
+        paths: &PathSet,
+        number: ChangeNumber,
+        file_count: usize,
+    ) -> Result<bool> {
         let mut remaining_counts = 1..file_count;
         let mut count_file = |_| {
-            Ok(remaining_counts.next().map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
+            Ok(remaining_counts
+                .next()
+                .map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
         };
         for range in paths.get_ranges() {
             if self.scan_files(range, number, &mut count_file)?.is_break() {
