@@ -298,9 +298,19 @@ impl World {
         mut requests: Vec<EntryRequest>,
         staging: Staging,
     ) -> Result<Vec<EntryRequest>> {
+        if let Staging::AtOrigin = staging {
+            let is_upload =
+                |entry: &&mut EntryRequest| matches!(entry.source, EntrySource::Upload(_));
+            let uploads = Vec::from_iter(requests.iter_mut().filter(is_upload));
+            let batch = uploads.iter().map(|request| (**request).clone()).collect();
+            let staged =
+                stage_uploads(&self.get_machine(&origin.name), intent, batch, None).await?;
+            for (request, staged) in uploads.into_iter().zip(staged) {
+                request.source = EntrySource::Staged(staged);
+            }
+        }
         for request in &mut requests {
             let machines = match (staging, &request.source) {
-                (Staging::AtOrigin, EntrySource::Upload(_)) => vec![self.get_machine(&origin.name)],
                 (Staging::AtHolders, EntrySource::Upload(_)) => {
                     self.rank_holders(&origin.site, &request.path)
                 }
@@ -567,16 +577,29 @@ fn count_content_bytes(intent: &Intent) -> usize {
 async fn stage_upload(
     machine: &Machine,
     intent: &Intent,
-    mut request: EntryRequest,
+    request: EntryRequest,
     base: Option<StorageBase>,
 ) -> Result<StagedContent> {
+    Ok(stage_uploads(machine, intent, vec![request], base).await?.remove(0))
+}
+
+async fn stage_uploads(
+    machine: &Machine,
+    intent: &Intent,
+    requests: Vec<EntryRequest>,
+    base: Option<StorageBase>,
+) -> Result<Vec<StagedContent>> {
     let stage = async |node: Arc<Node>| {
-        if base.is_none() {
-            stream_upload(&node, &mut request).await;
+        let mut batch = Vec::new();
+        for mut request in requests {
+            if base.is_none() {
+                stream_upload(&node, &mut request).await;
+            }
+            let EntrySource::Upload(upload) = request.source else { unreachable!() };
+            let (path, first_parent) = (request.path, request.parents.first().copied());
+            batch.push(StageRequest { path, first_parent, base, upload });
         }
-        let EntrySource::Upload(upload) = request.source else { unreachable!() };
-        let (path, first_parent) = (request.path, request.parents.first().copied());
-        node.stage_contents(vec![StageRequest { path, first_parent, base, upload }]).await.remove(0)
+        node.stage_contents(batch).await.into_iter().collect()
     };
     machine.send_request(("stage", count_content_bytes(intent)), stage).await
 }

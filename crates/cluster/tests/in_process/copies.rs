@@ -8,6 +8,7 @@ use deltastore_model::{CopySource, FilePath, Name, Version};
 use deltastore_store::ContentInput;
 use tokio::time::sleep;
 
+use crate::batches::REPLICATE_BATCH;
 use crate::fixture::{
     Fixture, RequestFault, create_header, save_content, save_source, start_cluster,
     start_configured_cluster,
@@ -56,17 +57,19 @@ async fn save_sources(fixture: &Fixture) -> Vec<EntrySource> {
 async fn branch_sends_no_request_for_a_single_content() {
     let fixture = start_cluster(&["a", "b", "c"]).await;
     let sources = save_sources(&fixture).await;
-    assert!(fixture.requests.lock().remove(&REPLICATE).is_some());
+    assert!(fixture.requests.lock().remove(&REPLICATE_BATCH).is_some());
     save_files(&fixture, "branch", sources).await;
     sleep(Duration::from_secs(1)).await;
-    assert!(!fixture.requests.lock().contains_key(&REPLICATE));
+    let requests = fixture.requests.lock();
+    assert!(!requests.contains_key(&REPLICATE) && !requests.contains_key(&REPLICATE_BATCH));
 }
 
 #[tokio::test(start_paused = true)]
 async fn branch_gives_its_contents_to_a_second_site_that_lacks_them() {
     let fixture = start_cluster(&["a", "b", "c"]).await;
     let create_fault = |kind, sites| RequestFault { kind, sites, delay: Duration::ZERO };
-    *fixture.request_faults.lock() = vec![create_fault(REPLICATE, &['c'])];
+    *fixture.request_faults.lock() =
+        [REPLICATE, REPLICATE_BATCH].map(|kind| create_fault(kind, &['c'])).into();
     // The repair of site c is still waiting for its exports when the branch begins.
     fixture.wan_delays.lock().insert(EXPORT_CONTENTS, Duration::from_secs(2));
     let sources = save_sources(&fixture).await;

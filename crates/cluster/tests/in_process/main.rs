@@ -2,6 +2,7 @@
 
 mod addresses;
 mod background;
+mod batches;
 mod congestion;
 mod contexts;
 mod copies;

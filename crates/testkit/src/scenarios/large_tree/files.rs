@@ -88,6 +88,10 @@ impl SavedTree {
         Checksum { file_count: self.0.len(), sum }
     }
 
+    pub fn get_file_count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn get_path(&self, index: usize) -> Result<FilePath> {
         create_path("World", index)
     }

@@ -1,6 +1,7 @@
 //! One depot with millions of small files, saved through the API: listings, tags, a branch, a build
 //! farm beside artists, and a large rename beside locks.
 
+mod branches;
 mod farm;
 mod files;
 mod listings;
@@ -28,6 +29,10 @@ enum Step {
     Names,
     /// Commands in a clone, which needs about 5 kB of scratch space for each file
     Workspace,
+    /// Fifty branches, ten of them in a chain, and the restart of a node
+    Branches,
+    /// A first backup, and one with nothing new
+    Backup,
     Rename,
 }
 
@@ -36,7 +41,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1_000_000)]
     files: usize,
     /// What to measure after the first save
-    #[arg(long, value_delimiter = ',', default_value = "listings,farm,names,rename")]
+    #[arg(long, value_delimiter = ',', default_value = "listings,farm,names,branches,rename")]
     steps: Vec<Step>,
     #[command(flatten)]
     farm: farm::Arguments,
@@ -133,6 +138,10 @@ const NAME_SCRIPTS: [(&str, &str, &str); 3] = [
     ("tag of an earlier number", "ds tag create game/old --prefix game/main --change $1", "<= 0.4"),
     ("branch create", "ds branch create game/main game/release-1", "<= 0.4"),
 ];
+const BACKUP_SCRIPTS: [(&str, &str, &str); 2] = [
+    ("first backup", "ds backup create backup", ""),
+    ("backup with nothing new", "ds backup create backup", ""),
+];
 const WORKSPACE_SCRIPTS: [(&str, &str, &str); 12] = [
     ("clone", "ds clone game/main agent", ""),
     ("first status", "cd agent; ds status", ""),
@@ -168,6 +177,8 @@ pub async fn run_large_tree(bench: &mut Bench, arguments: Arguments) -> Result<(
             Step::Farm => farm::measure_farm(&mut context, &farm).await?,
             Step::Names => context.measure_scripts(&NAME_SCRIPTS, &numbers).await?,
             Step::Workspace => context.measure_scripts(&WORKSPACE_SCRIPTS, &numbers).await?,
+            Step::Branches => branches::measure_branches(&mut context).await?,
+            Step::Backup => context.measure_scripts(&BACKUP_SCRIPTS, &numbers).await?,
             Step::Rename => rename::measure_rename(&mut context).await?,
         }
     }
