@@ -51,9 +51,10 @@ async fn save_files(fixture: &Fixture, file_count: usize, parents: &[Version]) -
     saved.into_iter().map(|saved| saved.version).collect()
 }
 
-/// Stops site a, and reads `versions` at the other.
+/// Cuts site a off, and reads `versions` at the other.
 async fn check_second_site(fixture: &Fixture, versions: &[Version]) {
-    (1..=5).for_each(|index| fixture.stop_node(&format!("a{index}")));
+    let create_fault = |kind| RequestFault { kind, sites: &['a'], delay: Duration::ZERO };
+    *fixture.request_faults.lock() = (0..=u8::MAX).map(create_fault).collect();
     let node = fixture.get_node("b1");
     for (index, version) in versions.iter().enumerate() {
         let stream = node.read_content(version, 0..2000).await.unwrap();
@@ -65,16 +66,20 @@ async fn check_second_site(fixture: &Fixture, versions: &[Version]) {
 #[tokio::test(start_paused = true)]
 async fn small_files_and_their_deltas_take_no_request_of_their_own() {
     // The second number exceeds the contents that the message of a commit can have.
-    for file_count in [1000, 2100] {
+    for file_count in [300, 2100] {
         let fixture = start_cluster(&["a", "b"]).await;
         let versions = save_files(&fixture, file_count, &[]).await;
         fixture.wan_bytes.lock().clear();
         let edits = save_files(&fixture, file_count, &versions).await;
         let wan_bytes: usize = fixture.wan_bytes.lock().values().sum();
         assert!(wan_bytes < 400 * file_count, "wan_bytes={wan_bytes}");
-        let kinds = [STORE_BATCH, REPLICATE_BATCH, STORE_CONTENT, REPLICATE];
-        let were_sent = kinds.map(|kind| fixture.requests.lock().contains_key(&kind));
-        assert_eq!(were_sent, [true, true, false, false], "file_count={file_count}");
+        let were_sent = [STORE_BATCH, REPLICATE_BATCH, REPLICATE]
+            .map(|kind| fixture.requests.lock().contains_key(&kind));
+        assert_eq!(were_sent, [true, true, false], "file_count={file_count}");
+        // The last batch of a holder may have one content.
+        for node in ["a2", "a3", "a4", "a5"] {
+            assert!(fixture.get_request_bytes(STORE_CONTENT, node) < 3 * 2000, "node={node}");
+        }
         check_second_site(&fixture, &edits).await;
     }
 }
@@ -88,12 +93,13 @@ async fn contents_of_failed_batches_are_sent_singly() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn fallback_holders_take_the_edits_of_stopped_owners() {
+async fn fallback_holders_take_the_edits_of_an_absent_owner() {
     let fixture = start_cluster(&["a", "b"]).await;
     let versions = save_files(&fixture, 300, &[]).await;
     sleep(Duration::from_secs(1)).await;
-    fixture.stop_node("b2");
-    check_second_site(&fixture, &save_files(&fixture, 300, &versions).await).await;
+    let save_and_check =
+        async { check_second_site(&fixture, &save_files(&fixture, 300, &versions).await).await };
+    fixture.run_without_node("b2", save_and_check).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tokio::time::sleep;
 
+use crate::batches::REPLICATE_BATCH;
 use crate::fixture::{
     Fixture, RequestFault, create_header, create_plan, save_content, save_source,
     start_cluster_without_spares,
@@ -280,7 +281,7 @@ async fn change_of_several_files_takes_one_round_trip_if_it_fits_a_message() {
     const ROUND_TRIP: Duration = Duration::from_millis(80);
     for (size, round_trip_count) in [(1000, 1), (250 << 10, 2), (300 << 10, 1)] {
         let (setup, content) = (Setup::start().await, generate_content(1));
-        let kinds = [READ_PAYLOAD_KIND, REPLICATE_KIND, COMMIT_AT_SITE_KIND];
+        let kinds = [READ_PAYLOAD_KIND, REPLICATE_KIND, REPLICATE_BATCH, COMMIT_AT_SITE_KIND];
         setup.fixture.wan_delays.lock().extend(kinds.map(|kind| (kind, ROUND_TRIP)));
         let create_request = |index: usize| {
             // A content of 256 KiB or more is pushed, and takes no space in the message.
