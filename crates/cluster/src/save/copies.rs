@@ -1,5 +1,6 @@
-//! Receipts for the many small contents of a branch or a moved directory, which the holders already
-//! have. A content that gets none here is sent in a `Replicate`, which also fetches and fails over.
+//! Receipts for the many small contents of a branch or a moved directory, or of a holder whose receipts
+//! have expired, which the holders already have.
+//! A content that gets none here is sent in a `Replicate`, which also fetches and fails over.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -58,7 +59,7 @@ impl Request for AcknowledgeCopies {
 }
 
 impl SaveCoordinator {
-    /// Returns receipts of `site` for the small copies among `contents` that its holders have.
+    /// Returns receipts of `site` for the small `contents` that its holders have.
     pub(super) async fn acknowledge_copies(
         &self,
         view: &Arc<View>,
@@ -67,8 +68,7 @@ impl SaveCoordinator {
     ) -> BTreeMap<ContentId, Receipt> {
         let mut groups = BTreeMap::<Name, Vec<&HeldContent>>::new();
         for held in contents {
-            if held.is_copy
-                && held.name.content.size <= COPY_BYTES_MAX
+            if held.name.content.size <= COPY_BYTES_MAX
                 && let Some(holder) = view.find_acting_holder(site, held.name.key)
             {
                 groups.entry(holder.name.clone()).or_default().push(held);

@@ -159,7 +159,8 @@ impl SaveCoordinator {
         };
         let mut receipts = BTreeMap::new();
         if contents.len() > WINDOW_LENGTH {
-            receipts = self.acknowledge_copies(view, site, contents.iter().collect()).await;
+            let copies = contents.iter().filter(|held| held.is_copy).collect();
+            receipts = self.acknowledge_copies(view, site, copies).await;
         }
         let mut stages = plan_stages(contents);
         for indexes in &mut stages {

@@ -161,7 +161,8 @@ impl SaveCoordinator {
         let is_valid = |held: &HeldContent| {
             held.receipt.as_ref().is_some_and(|receipt| !invalid_receipts.contains(receipt))
         };
-        let unconfirmed = contents.iter().filter(|held| !is_valid(held)).collect();
+        let unconfirmed =
+            contents.iter().filter(|held| !is_valid(held) && held.transfer.is_none()).collect();
         let mut receipts = self.acknowledge_copies(view, view.get_site(), unconfirmed).await;
         let mut renewals = Vec::new();
         for mut held in contents.iter().cloned() {

@@ -13,6 +13,7 @@ use crate::fixture::{Fixture, RequestFault, create_header, start_cluster};
 
 const STORE_CONTENT: u8 = 30;
 const REPLICATE: u8 = 40;
+const ACKNOWLEDGE_COPIES: u8 = 44;
 const STORE_BATCH: u8 = 191;
 pub const REPLICATE_BATCH: u8 = 192;
 
@@ -35,9 +36,21 @@ fn create_request(index: usize, parent: Option<&Version>) -> StageRequest {
 
 /// Stages and saves `file_count` files at site a, as edits if `parents` is not empty.
 async fn save_files(fixture: &Fixture, file_count: usize, parents: &[Version]) -> Vec<Version> {
+    commit_files(fixture, stage_files(fixture, file_count, parents).await).await
+}
+
+async fn commit_files(fixture: &Fixture, entries: Vec<EntryRequest>) -> Vec<Version> {
+    let saved = fixture.get_node("a1").save_change(create_header(), entries).await.unwrap();
+    saved.into_iter().map(|saved| saved.version).collect()
+}
+
+async fn stage_files(
+    fixture: &Fixture,
+    file_count: usize,
+    parents: &[Version],
+) -> Vec<EntryRequest> {
     let create_requests = || (0..file_count).map(|index| create_request(index, parents.get(index)));
-    let node = fixture.get_node("a1");
-    let staged = node.stage_contents(create_requests().collect()).await;
+    let staged = fixture.get_node("a1").stage_contents(create_requests().collect()).await;
     let create_entry =
         |(request, staged): (StageRequest, deltastore_model::Result<_>)| EntryRequest {
             path: request.path,
@@ -46,9 +59,7 @@ async fn save_files(fixture: &Fixture, file_count: usize, parents: &[Version]) -
             source: EntrySource::Staged(staged.unwrap()),
             origin: None,
         };
-    let entries = create_requests().zip(staged).map(create_entry).collect();
-    let saved = node.save_change(create_header(), entries).await.unwrap();
-    saved.into_iter().map(|saved| saved.version).collect()
+    create_requests().zip(staged).map(create_entry).collect()
 }
 
 /// Cuts site a off, and reads `versions` at the other.
@@ -100,6 +111,18 @@ async fn fallback_holders_take_the_edits_of_an_absent_owner() {
     let save_and_check =
         async { check_second_site(&fixture, &save_files(&fixture, 300, &versions).await).await };
     fixture.run_without_node("b2", save_and_check).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_of_a_restarted_holder_are_renewed_in_batches() {
+    let fixture = start_cluster(&["a", "b"]).await;
+    let entries = stage_files(&fixture, 300, &[]).await;
+    fixture.restart_node("a2");
+    sleep(Duration::from_secs(5)).await;
+    let versions = commit_files(&fixture, entries).await;
+    assert!(fixture.get_request_bytes(ACKNOWLEDGE_COPIES, "a2") > 0);
+    assert_eq!(fixture.get_request_bytes(REPLICATE, "a2"), 0);
+    check_second_site(&fixture, &versions).await;
 }
 
 #[tokio::test(start_paused = true)]

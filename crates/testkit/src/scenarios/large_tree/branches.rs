@@ -115,7 +115,7 @@ pub async fn measure_branches(context: &mut Context<'_>) -> Result<()> {
     let (selector, start_time) = (TreeSelector::Number(number), Instant::now());
     let from = client.open_tree(PREFIX, &selector).await?;
     let to = client.open_tree(&source, &selector).await?;
-    let difference_count = client.compare_directories(&from, &to).await?.len();
+    let difference_count = client.compare_directories(&from, &to, false).await?.len();
     ensure!(difference_count == CHAIN_DEPTH * EDIT_COUNT, "difference_count={difference_count}");
     context.bench.results.add_figure("difference to depth 10 ms", get_elapsed_ms(start_time));
     context.measure_restart().await
