@@ -76,6 +76,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A second local copy of recent content](decisions/second-local-copy.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Rebuilding an erased site](decisions/site-rebuild.md)
+- [Batches of small files](decisions/small-file-batches.md)
 - [Rebuilding small contents](decisions/small-rebuild.md)
 - [Edits that an editor wrote from a replaced version](decisions/stale-editor-buffers.md)
 - [The on-disk index: sorted runs or redb](decisions/storage-index.md)
