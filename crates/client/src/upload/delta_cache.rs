@@ -2,14 +2,15 @@
 //!
 //! The pass that hashes the file also encodes it against the block signature that was kept of its
 //! base, and makes the signature for the next save. A signature is only a hint: if it is not that of
-//! the base, the node refuses the delta and the raw file is sent.
+//! the base, the node refuses the delta and the raw file is sent. The token delta of a compressed file
+//! starts before that pass, so neither the hash nor the workspace's record of the save delays it.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use deltastore_cache::ContentCache;
@@ -19,13 +20,18 @@ use deltastore_delta::{
 };
 use deltastore_model::{Content, ContentHash, FilePath};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
-use super::token_delta::open_cached_base;
+use super::token_delta::{open_cached_base, spawn_encoder};
 use super::{BASE_SIZE_RATIO_MAX, compute_signature, is_delta_useful};
+use crate::transport::RequestBody;
 
 const DIRECTORY_NAME: &str = "signatures";
 /// The deltas of one save that are held in memory. The other files are encoded while they are sent.
 const DELTA_BYTES_MAX: usize = 64 << 20;
+/// Token deltas start early until their files have this size together. Each counts as at least the second.
+const EARLY_BYTES_MAX: u64 = 128 << 20;
+const EARLY_FILE_BYTES_MIN: u64 = 16 << 20;
 
 pub struct DeltaCache {
     cache_directory: PathBuf,
@@ -33,6 +39,8 @@ pub struct DeltaCache {
     /// By the hashes of the base and of the target.
     deltas: Mutex<HashMap<(ContentHash, ContentHash), Bytes>>,
     free_bytes: AtomicUsize,
+    token_deltas: Mutex<HashMap<(ContentHash, ContentHash), RequestBody>>,
+    early_bytes: AtomicU64,
 }
 
 /// Adds each part that is read whole to a signature.
@@ -83,6 +91,8 @@ impl DeltaCache {
             content_cache,
             deltas: Mutex::default(),
             free_bytes: DELTA_BYTES_MAX.into(),
+            token_deltas: Mutex::default(),
+            early_bytes: 0.into(),
         }
     }
 
@@ -98,21 +108,48 @@ impl DeltaCache {
         self.deltas.lock().get(&(base, target)).cloned()
     }
 
+    pub(super) fn take_token_delta(
+        &self,
+        base: ContentHash,
+        target: ContentHash,
+    ) -> Option<RequestBody> {
+        self.token_deltas.lock().remove(&(base, target))
+    }
+
+    /// Returns the hash of `input`, beside which its token delta from `base` is encoded.
+    fn hash_compressed(
+        &self,
+        runtime: &Handle,
+        input: &Arc<dyn ReadAt>,
+        (base_hash, base): (ContentHash, Arc<dyn ReadAt>),
+    ) -> io::Result<ContentHash> {
+        let (size, target) = (input.get_length(), input.clone());
+        let sum = self.early_bytes.fetch_add(size.max(EARLY_FILE_BYTES_MIN), Ordering::Relaxed);
+        let body =
+            (sum < EARLY_BYTES_MAX).then(|| spawn_encoder(runtime, base, size, || Ok(target)));
+        let hash = compute_hash(input)?.into();
+        self.token_deltas.lock().extend(body.map(|body| ((base_hash, hash), body)));
+        Ok(hash)
+    }
+
     /// Returns the hash of `input`, the next content of `path`. Keeps its signature and, if
     /// possible, its delta against `base`.
     pub fn hash_and_encode(
         &self,
+        runtime: &Handle,
         path: &FilePath,
-        input: &dyn ReadAt,
+        input: &Arc<dyn ReadAt>,
         base: Option<Content>,
     ) -> io::Result<ContentHash> {
         let cached = base.and_then(|base| open_cached_base(self.content_cache.as_ref()?, base));
-        if cached.as_ref().is_some_and(|base| has_compressed_streams(base).unwrap_or(false)) {
-            // The upload makes a token delta from the cached base, and needs no signature.
-            self.remove_signature(path);
-            return Ok(compute_hash(input)?.into());
-        }
         let base = base.map(|base| base.hash);
+        let compressed =
+            cached.clone().filter(|base| has_compressed_streams(base).unwrap_or(false));
+        if let Some(base) = base.zip(compressed) {
+            // A token delta needs no signature.
+            self.remove_signature(path);
+            return self.hash_compressed(runtime, input, base);
+        }
         let sign_cached = |base| {
             let (signature, hash) = compute_signature(&cached?)?;
             (hash == base).then_some(signature)
@@ -179,8 +216,8 @@ impl DeltaCache {
 mod tests {
     use super::*;
 
-    #[test]
-    fn delta_needs_the_signature_of_its_base_and_free_memory() {
+    #[tokio::test]
+    async fn delta_needs_the_signature_of_its_base_and_free_memory() {
         let directory = tempfile::tempdir().unwrap();
         let (cache, path) =
             (DeltaCache::new(directory.path(), None), FilePath::parse("a/b").unwrap());
@@ -189,7 +226,9 @@ mod tests {
         let mut save_edit = |base: ContentHash| {
             content.insert(1000, 1);
             let base_content = Content { hash: base, size: content.len() as u64 - 1 };
-            let hash = cache.hash_and_encode(&path, &content, Some(base_content)).unwrap();
+            let input: Arc<dyn ReadAt> = Arc::new(content.clone());
+            let hash = cache.hash_and_encode(&Handle::current(), &path, &input, Some(base_content));
+            let hash = hash.unwrap();
             assert_eq!(hash, ContentHash::compute(&content));
             (hash, cache.find_delta(base, hash).map(|delta| delta.len()))
         };

@@ -15,9 +15,14 @@ use deltastore_delta::{
     EncodeOptions, FileSource, ReadAt, has_compressed_streams, try_token_delta,
 };
 use deltastore_model::Content;
+use deltastore_scheduler::Phase;
+use futures::future::OptionFuture;
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 
 use super::{Form, Transfer};
-use crate::transport::BodyWriter;
+use crate::client::run_blocking;
+use crate::transport::{BodyWriter, RequestBody};
 use crate::{Activity, Client};
 
 /// A token delta is sent while it is encoded, up to the file's size divided by this. Those bytes
@@ -31,25 +36,40 @@ pub(super) fn open_cached_base(cache: &ContentCache, content: Content) -> Option
     Some(Arc::new(FileSource::new(File::open(cache.find_file(content)?).ok()?).ok()?))
 }
 
+/// Starts to encode a token delta. The body is discarded unless it is worth storing. If `target`
+/// changes meanwhile, the node refuses it.
+pub(super) fn spawn_encoder(
+    runtime: &Handle,
+    base: Arc<dyn ReadAt>,
+    size: u64,
+    open_target: impl FnOnce() -> io::Result<Arc<dyn ReadAt>> + Send + 'static,
+) -> RequestBody {
+    let (mut writer, body) = BodyWriter::create((size / EARLY_SIZE_DIVISOR) as usize);
+    runtime.spawn_blocking(move || {
+        let _phase = Phase::start("encode", || format!("tokens of size={size}"));
+        let options = EncodeOptions::default();
+        let encode = |target| try_token_delta(&base, &target, None, &options, &mut writer);
+        if let Ok(Ok(true)) = open_target().map(encode) {
+            writer.finish()
+        }
+    });
+    body
+}
+
 impl Client {
-    /// Starts to encode a token delta from the base, if the content cache has it. The delta is
-    /// discarded unless it is worth storing. If the input changes meanwhile, the node refuses it.
+    /// Returns the token delta from the base, if the content cache has that. It is still being encoded.
     ///
     /// The future ends once a compressed input is in that cache, as the next base.
     pub(super) fn start_token_delta(
         &self,
         transfer: &Transfer,
     ) -> (Option<Form>, impl Future<Output = ()> + use<>) {
-        let started = self.spawn_encoder(transfer);
+        let started = self.spawn_token_tasks(transfer);
         let (delta, task) = started.map_or((None, None), |(delta, task)| (delta, Some(task)));
-        // A failure only makes an upload longer, and that reports an error of the input.
-        (delta, async { drop(futures::future::OptionFuture::from(task).await) })
+        (delta, async { drop(OptionFuture::from(task).await) })
     }
 
-    fn spawn_encoder(
-        &self,
-        transfer: &Transfer,
-    ) -> Option<(Option<Form>, tokio::task::JoinHandle<io::Result<()>>)> {
+    fn spawn_token_tasks(&self, transfer: &Transfer) -> Option<(Option<Form>, JoinHandle<()>)> {
         let (source, size) = (transfer.source.clone(), transfer.source.get_size());
         // Of many new files, few are edited soon.
         let keeps_copy = transfer.base.is_some() || transfer.is_only_entry;
@@ -59,30 +79,38 @@ impl Client {
         if plain.as_ref().is_some_and(|plain| plain.len() as u64 <= size / PLAIN_SIZE_DIVISOR) {
             return None;
         }
-        let open_base = |content: Content| Some((content.hash, open_cached_base(&cache, content)?));
-        let base = transfer.base.as_ref().filter(|_| plain.is_none());
-        let (base_hash, base) = base.and_then(|base| open_base(base.content)).unzip();
-        let (mut writer, body) = BodyWriter::create((size / EARLY_SIZE_DIVISOR) as usize);
+        let take_or_spawn = |base: Content| {
+            let deltas = self.delta_cache.as_ref();
+            deltas.and_then(|deltas| deltas.take_token_delta(base.hash, content.hash)).or_else(
+                || {
+                    let (base, source) = (open_cached_base(&cache, base)?, source.clone());
+                    Some(spawn_encoder(&Handle::current(), base, size, move || {
+                        source.open_unguarded()
+                    }))
+                },
+            )
+        };
+        let base = transfer.base.as_ref().filter(|_| plain.is_none()).map(|base| base.content);
+        let body = base.and_then(take_or_spawn);
+        let form = base.zip(body.clone()).map(|(base, body)| Form::Encoded(base.hash, body));
         let is_only_entry = transfer.is_only_entry;
-        let task = tokio::task::spawn_blocking(move || {
-            let (target, options) = (source.open_unguarded()?, EncodeOptions::default());
-            let encode = |base| try_token_delta(&base, &target, None, &options, &mut writer);
-            let is_token_delta = matches!(base.map(encode), Some(Ok(true)));
-            if is_token_delta {
-                writer.finish()
-            } else {
-                drop(writer)
-            }
-            if is_token_delta && is_only_entry {
-                Activity::Encoded.notify_observer();
-            }
-            if is_token_delta || has_compressed_streams(&target)? {
-                let write_copy =
-                    |path: &Path| source.copy_unguarded(&mut File::create(path)?).map(drop);
-                cache.add_file(content, write_copy)?;
-            }
-            Ok(())
+        let task = tokio::spawn(async move {
+            let end = OptionFuture::from(body.as_ref().map(|body| body.wait_for_bytes(false)));
+            let is_token_delta = end.await == Some(true);
+            let keep_copy = move || {
+                if is_token_delta && is_only_entry {
+                    Activity::Encoded.notify_observer();
+                }
+                if is_token_delta || has_compressed_streams(&source.open_unguarded()?)? {
+                    let write_copy =
+                        |path: &Path| source.copy_unguarded(&mut File::create(path)?).map(drop);
+                    cache.add_file(content, write_copy)?;
+                }
+                io::Result::Ok(())
+            };
+            // A failure only makes an upload longer, and that reports an error of the input.
+            let _ = run_blocking(keep_copy).await;
         });
-        Some((base_hash.map(|base_hash| Form::Encoded(base_hash, body)), task))
+        Some((form, task))
     }
 }

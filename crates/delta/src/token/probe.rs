@@ -3,7 +3,6 @@
 use crate::compression::compress;
 use crate::error::Result;
 use crate::excerpt::Excerpt;
-use crate::ranges::get_length;
 use crate::source::{ReadAt, read_range};
 use deltastore_scheduler::map_small_in_order;
 use deltastore_transcode::{Cursor, scan_chunk};
@@ -11,6 +10,7 @@ use std::ops::Range;
 
 const SAMPLE_COUNT: u64 = 3;
 const SAMPLE_BYTES: u64 = 320 << 10;
+const FIRST_PREFIX_BYTES: u64 = 64 << 10;
 const COMPRESSED_SAMPLE_BYTES: u64 = 32 << 10;
 /// Streams must take the length of a sample divided by this. So a color profile or a thumbnail
 /// does not count.
@@ -35,19 +35,19 @@ pub(super) fn has_streams_near(
             starts.push(offset - SAMPLE_BYTES / 2);
         }
     }
-    let test_sample = |start: u64| -> Result<_> {
-        let sample = start..size.min(start + SAMPLE_BYTES);
+    let test_prefix = |start: u64, length: u64| -> Result<_> {
+        let sample = start..size.min(start + length);
         let bytes = read_range(content, sample.clone())?;
         let pieces = scan_chunk(bytes, &sample, (start == 0).then(|| Cursor::new(0)), size).pieces;
         let stream_bytes: usize = pieces.iter().map(|found| found.piece.length).sum();
-        Ok(stream_bytes > get_length(&sample) as usize / COVERAGE_DIVISOR_MIN)
+        Ok(stream_bytes > SAMPLE_BYTES.min(size - start) as usize / COVERAGE_DIVISOR_MIN)
     };
-    // The first sample decides for most compressed files. Any other file needs all of them.
-    let (mut has_streams, rest) = (test_sample(starts[0])?, &starts[1..]);
+    // The start decides for most compressed files. Any other file needs all samples.
+    let mut has_streams = size > SAMPLE_BYTES && test_prefix(0, FIRST_PREFIX_BYTES)?;
     if !has_streams {
         map_small_in_order(
-            rest.len(),
-            |index| test_sample(rest[index]),
+            starts.len(),
+            |index| test_prefix(starts[index], SAMPLE_BYTES),
             |is_covered| {
                 has_streams |= is_covered;
                 Ok(())

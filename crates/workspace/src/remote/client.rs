@@ -198,13 +198,10 @@ impl Cluster for Connection<'_> {
     }
 
     fn create_hasher(&self) -> Option<UploadHasher> {
-        let cache = self.delta_cache.clone()?;
+        let (cache, runtime) = (self.delta_cache.clone()?, tokio::runtime::Handle::current());
         Some(Arc::new(move |path, file, base| {
-            cache.hash_and_encode(
-                path,
-                &FileSource::new(file.try_clone()?)?,
-                base.map(|base| base.content),
-            )
+            let input = Arc::new(FileSource::new(file.try_clone()?)?);
+            cache.hash_and_encode(&runtime, path, &(input as _), base.map(|base| base.content))
         }))
     }
 
