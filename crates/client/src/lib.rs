@@ -54,7 +54,9 @@ pub use history::list_predecessors;
 pub use hyper::Method;
 pub use options::{ClientOptions, Progress};
 pub use polls::DepotState;
-pub use save::{CommitOptions, SaveEntry, SaveRequest, SaveSource, Upload, check_content_size};
+pub use save::{
+    CommitOptions, INLINE_BYTES_MAX, SaveEntry, SaveRequest, SaveSource, Upload, check_content_size,
+};
 pub use shelves::Shelf;
 pub use source::UploadInput;
 #[cfg(unix)]

@@ -35,7 +35,7 @@ use crate::window::{Window, WindowRequest};
 use crate::{Client, Error, Progress, Result, SavedVersion, VersionReference};
 
 /// Up to this size an input is sent whole: a delta costs three more round trips to the node.
-const INLINE_BYTES_MAX: u64 = 256 << 10;
+pub const INLINE_BYTES_MAX: u64 = 256 << 10;
 const UPLOAD_PERMIT_COUNT: u32 = 16;
 /// The largest files use every core by themselves, and each has its own buffers, so they run alone.
 const BYTES_PER_PERMIT: u64 = 16 << 20;

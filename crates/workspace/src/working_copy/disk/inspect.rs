@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
-use deltastore_client::{Activity, Error, FileStat, Result, TIMESTAMP_RESOLUTION};
+use deltastore_client::{
+    Activity, Error, FileStat, INLINE_BYTES_MAX, Result, TIMESTAMP_RESOLUTION,
+};
 use deltastore_delta::{FileSource, compute_hash};
 use deltastore_model::{Content, ContentHash};
 use parking_lot::Mutex;
@@ -143,7 +145,7 @@ impl Disk {
             self.read_settled_stat(path, &input).map_err(describe_error)?;
         // Where a write may leave `stat` as it is, only the upload's second pass can detect it.
         let hash_input =
-            || match hasher.filter(|_| is_stat_reliable && stat.size > SERIAL_HASH_BYTES_MAX) {
+            || match hasher.filter(|_| is_stat_reliable && stat.size > INLINE_BYTES_MAX) {
                 Some(hasher) => {
                     hasher(file, &input).inspect(|_| Activity::Hashed(stat.size).notify_observer())
                 }
