@@ -30,7 +30,7 @@ use crate::receipts::{ReceiptFile, compute_receipt_key};
 use crate::routing::Route;
 use crate::source::{Source, UploadInput};
 use crate::transport::{REBUILD_SPEED_FACTOR, Request, RequestBody};
-use crate::upload::{BODY_BYTES_MAX, Transfer, UploadBody};
+use crate::upload::{BODY_BYTES_MAX, BaseCopies, Transfer, UploadBody};
 use crate::window::{Window, WindowRequest};
 use crate::{Client, Error, Progress, Result, SavedVersion, VersionReference};
 
@@ -107,6 +107,7 @@ struct Commit<'a> {
     options: &'a CommitOptions,
     /// The index of each entry that another names as its base, by its folded path.
     base_indexes: HashMap<&'a str, usize>,
+    copies: BaseCopies,
 }
 
 impl Commit<'_> {
@@ -446,12 +447,25 @@ impl Client {
         let plan = move || plan_uploads(&request).map(|uploads| (request, uploads));
         let (request, uploads) = run_job(is_short, plan).await?;
         let base_indexes = index_base_entries(&request.entries);
-        let commit = &Commit { request: &request, options, base_indexes };
+        let streamed = uploads.iter().filter(|upload| !upload.is_inline());
+        let copies = BaseCopies::new(&Vec::from_iter(streamed.map(PlannedUpload::get_size)));
+        let commit = &Commit { request: &request, options, base_indexes, copies };
+        let result = self.send_change(commit, &uploads, progress).await;
+        commit.copies.wait_until_ended().await;
+        result
+    }
+
+    async fn send_change(
+        &self,
+        commit @ Commit { request, options, .. }: &Commit<'_>,
+        uploads: &[PlannedUpload],
+        progress: &Progress,
+    ) -> Result<Vec<SavedVersion>> {
         let equal_bases = request.entries.iter().filter_map(SaveEntry::get_equal_base);
         progress.add_bytes(equal_bases.map(|base| base.content.size).sum());
-        if let [upload] = &uploads[..]
+        if let [upload] = uploads
             && !upload.transfer.names_base
-            && fits_in_query(&request)
+            && fits_in_query(request)
             && options.split_predecessors().1.is_empty()
             && options.merge.is_none()
         {
@@ -459,7 +473,7 @@ impl Client {
         }
         let context = JobContext::from_class(JobClass::Save);
         context.raise_size(uploads.iter().map(PlannedUpload::get_size).sum());
-        context.run_async(self.stage_and_commit(commit, &uploads, progress)).await
+        context.run_async(self.stage_and_commit(commit, uploads, progress)).await
     }
 
     async fn stage_and_commit(
@@ -556,7 +570,7 @@ impl Client {
             async move { self.send_commit(commit, endpoint, &put_request).await }
         };
         let transfer = Transfer { is_only_entry: true, ..upload.transfer.clone() };
-        self.upload_input(&transfer, policy, progress, attempt).await
+        self.upload_input((&transfer, &commit.copies), policy, progress, attempt).await
     }
 
     /// Stages each of `uploads` after the one that is its base. With `resumes`, it skips those whose
@@ -592,7 +606,9 @@ impl Client {
             if waiting.len() == waiting_count {
                 return Err(create_base_error(&first.transfer.path));
             }
-            receipts.extend(self.stage_uploads(&unstaged, receipt_file, progress).await?);
+            receipts.extend(
+                self.stage_uploads(&unstaged, &commit.copies, receipt_file, progress).await?,
+            );
         }
         Ok(receipts)
     }
@@ -600,6 +616,7 @@ impl Client {
     async fn stage_uploads(
         &self,
         uploads: &[PlannedUpload],
+        copies: &BaseCopies,
         receipt_file: &ReceiptFile,
         progress: &Progress,
     ) -> Result<Receipts> {
@@ -616,7 +633,7 @@ impl Client {
         let staging_streams = stream::iter(0..uploads.len())
             .filter(|&index| std::future::ready(!uploads[index].is_inline()))
             .map(|index| {
-                self.stage_stream(&uploads[index], &permits, window, receipt_file, progress)
+                self.stage_stream(&uploads[index], copies, &permits, window, receipt_file, progress)
             })
             .buffer_unordered(UPLOAD_PERMIT_COUNT as usize)
             .try_collect::<Vec<_>>();
@@ -660,6 +677,7 @@ impl Client {
     async fn stage_stream(
         &self,
         upload: &PlannedUpload,
+        copies: &BaseCopies,
         permits: &Semaphore,
         window: &Window,
         receipt_file: &ReceiptFile,
@@ -690,7 +708,8 @@ impl Client {
             receipts.remove(0)
         };
         let policy = Policy::for_transfer(upload.get_size());
-        let upload_input = || self.upload_input(&upload.transfer, policy, progress, stage);
+        let upload_input =
+            || self.upload_input((&upload.transfer, copies), policy, progress, stage);
         let receipt =
             window_request.repeat_while_progressing(self.retry_timeout, upload_input).await?;
         let pair = upload.compute_receipt_key().map(|key| (key, receipt.clone()));

@@ -21,6 +21,7 @@ pub use self::base_trial::BaseTrial;
 pub use self::delta_cache::DeltaCache;
 pub(crate) use self::resumable::UploadBody;
 use self::resumable::{Form, ProgressTracker, UploadStream};
+pub(crate) use self::token_delta::BaseCopies;
 use crate::client::{run_blocking, run_job};
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;
@@ -108,12 +109,12 @@ impl Client {
     /// Has `send` save or stage `transfer` at one node.
     pub(crate) async fn upload_input<T, F: Future<Output = Result<T>>>(
         &self,
-        transfer: &Transfer,
+        (transfer, copies): (&Transfer, &BaseCopies),
         policy: Policy,
         progress: &Progress,
         send: impl Fn(Arc<Endpoint>, UploadBody) -> F,
     ) -> Result<T> {
-        let (token_delta, copying) = self.start_token_delta(transfer);
+        let token_delta = self.start_token_delta(transfer, copies).await;
         let (source, tracker) = (transfer.source.clone(), &ProgressTracker::new(progress));
         let is_hashed = source.get_expected_hash().is_some();
         let (source, hash) = &run_job(is_hashed, move || source.with_hash()).await?;
@@ -140,23 +141,20 @@ impl Client {
             };
             self.run_attempts(Route::Content(transfer.storage_key), policy, attempt)
         };
-        let upload = async {
-            if let Some(form @ Form::Encoded(base, body)) = &token_delta
-                && body.wait_for_bytes(transfer.is_only_entry).await
-            {
-                tokio::select! {
-                    biased;
-                    false = is_kept(form) => {}
-                    result = send_form(Form::Encoded(*base, body.clone())) => {
-                        if is_kept(form).await {
-                            return result;
-                        }
+        if let Some(form @ Form::Encoded(base, body)) = &token_delta
+            && body.wait_for_bytes(transfer.is_only_entry).await
+        {
+            tokio::select! {
+                biased;
+                false = is_kept(form) => {}
+                result = send_form(Form::Encoded(*base, body.clone())) => {
+                    if is_kept(form).await {
+                        return result;
                     }
                 }
             }
-            send_form(self.select_form(transfer).await?).await
-        };
-        tokio::join!(upload, copying).0
+        }
+        send_form(self.select_form(transfer).await?).await
     }
 
     /// Returns any form but a token delta.

@@ -18,7 +18,7 @@ use deltastore_model::Content;
 use deltastore_scheduler::Phase;
 use futures::future::OptionFuture;
 use tokio::runtime::Handle;
-use tokio::task::JoinHandle;
+use tokio::sync::Semaphore;
 
 use super::{Form, Transfer};
 use crate::client::run_blocking;
@@ -30,6 +30,31 @@ use crate::{Activity, Client};
 const EARLY_SIZE_DIVISOR: u64 = 16;
 /// A file whose plain delta is shorter than its size divided by this is not searched for streams.
 const PLAIN_SIZE_DIVISOR: u64 = 128;
+
+/// The files of one save that are encoded or copied at a time.
+const COPY_COUNT_MAX: u32 = 16;
+/// A save that sends more adds no new file to the cache. Of many new files, few are edited soon.
+const NEW_BYTES_MAX: u64 = 512 << 20;
+const NEW_FILE_COUNT_MAX: usize = 16;
+
+/// The copies that one save adds to the content cache. They continue while it waits for its commit.
+pub(crate) struct BaseCopies {
+    includes_new_files: bool,
+    permits: Arc<Semaphore>,
+}
+
+impl BaseCopies {
+    /// `sizes` are those of the uploads that are not inline.
+    pub fn new(sizes: &[u64]) -> Self {
+        let includes_new_files = sizes.len() == 1
+            || sizes.len() <= NEW_FILE_COUNT_MAX && sizes.iter().sum::<u64>() <= NEW_BYTES_MAX;
+        Self { includes_new_files, permits: Semaphore::new(COPY_COUNT_MAX as _).into() }
+    }
+
+    pub async fn wait_until_ended(&self) {
+        let _ = self.permits.acquire_many(COPY_COUNT_MAX).await;
+    }
+}
 
 /// Returns the unchecked bytes that `cache` has for `content`.
 pub(super) fn open_cached_base(cache: &ContentCache, content: Content) -> Option<Arc<dyn ReadAt>> {
@@ -59,26 +84,21 @@ pub(super) fn spawn_encoder(
 impl Client {
     /// Returns the token delta from the base, if the content cache has that. It is still being encoded.
     ///
-    /// The future ends once a compressed input is in that cache, as the next base.
-    pub(super) fn start_token_delta(
+    /// A compressed input is then copied to that cache, as the next base.
+    pub(super) async fn start_token_delta(
         &self,
         transfer: &Transfer,
-    ) -> (Option<Form>, impl Future<Output = ()> + use<>) {
-        let started = self.spawn_token_tasks(transfer);
-        let (delta, task) = started.map_or((None, None), |(delta, task)| (delta, Some(task)));
-        (delta, async { drop(OptionFuture::from(task).await) })
-    }
-
-    fn spawn_token_tasks(&self, transfer: &Transfer) -> Option<(Option<Form>, JoinHandle<()>)> {
+        copies: &BaseCopies,
+    ) -> Option<Form> {
         let (source, size) = (transfer.source.clone(), transfer.source.get_size());
-        // Of many new files, few are edited soon.
-        let keeps_copy = transfer.base.is_some() || transfer.is_only_entry;
+        let keeps_copy = transfer.base.is_some() || copies.includes_new_files;
         let cache = self.content_cache.clone().filter(|_| keeps_copy)?;
         let content = Content { hash: source.get_expected_hash()?, size };
         let plain = self.find_cached_delta(transfer).map(|(_, delta)| delta);
         if plain.as_ref().is_some_and(|plain| plain.len() as u64 <= size / PLAIN_SIZE_DIVISOR) {
             return None;
         }
+        let permit = copies.permits.clone().acquire_owned().await.ok()?;
         let take_or_spawn = |base: Content| {
             let deltas = self.delta_cache.as_ref();
             deltas.and_then(|deltas| deltas.take_token_delta(base.hash, content.hash)).or_else(
@@ -94,7 +114,7 @@ impl Client {
         let body = base.and_then(take_or_spawn);
         let form = base.zip(body.clone()).map(|(base, body)| Form::Encoded(base.hash, body));
         let is_only_entry = transfer.is_only_entry;
-        let task = tokio::spawn(async move {
+        tokio::spawn(async move {
             let end = OptionFuture::from(body.as_ref().map(|body| body.wait_for_bytes(false)));
             let is_token_delta = end.await == Some(true);
             let keep_copy = move || {
@@ -110,7 +130,8 @@ impl Client {
             };
             // A failure only makes an upload longer, and that reports an error of the input.
             let _ = run_blocking(keep_copy).await;
+            drop(permit);
         });
-        Some((form, task))
+        form
     }
 }
