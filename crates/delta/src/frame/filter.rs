@@ -122,29 +122,29 @@ fn decode_plane(parser: &mut Parser, plane: &mut [u8]) -> Result<()> {
 fn compute_prefix_sums(bytes: &mut [u8]) {
     const LANE_COUNT: usize = 16;
     const TILE_BYTES: usize = 2048;
-    /// Sets each of `sums` to four of `values` that are `step` apart. `values` starts one vector earlier.
+    /// Starts with the last vector of the previous tile.
+    type Tile = [u8; LANE_COUNT + TILE_BYTES];
+    /// Sets each of `sums` to four of `values` that are `STEP` apart. With a variable length, the
+    /// compiler would leave the last 128 bytes to a scalar loop, which takes longer than the rest.
     #[inline(always)]
-    fn add_four(values: &[u8], step: usize, sums: &mut [u8]) {
-        let terms: [&[u8]; 4] =
-            std::array::from_fn(|index| &values[LANE_COUNT - index * step..][..sums.len()]);
-        for index in 0..sums.len() {
-            sums[index] = terms.iter().fold(0, |sum, term| term[index].wrapping_add(sum));
+    fn add_four<const STEP: usize>(values: &Tile, sums: &mut Tile) {
+        for index in LANE_COUNT..LANE_COUNT + TILE_BYTES {
+            sums[index] = (0..4).fold(0, |sum, term| values[index - term * STEP].wrapping_add(sum));
         }
     }
-    let (mut values, mut quads) = ([0; LANE_COUNT + TILE_BYTES], [0; LANE_COUNT + TILE_BYTES]);
+    let [mut values, mut quads, mut spans]: [Tile; 3] = [[0; _]; _];
     let mut sums = [0u8; LANE_COUNT];
     for tile in bytes.chunks_mut(TILE_BYTES) {
         values.copy_within(TILE_BYTES.., 0);
         quads.copy_within(TILE_BYTES.., 0);
         values[LANE_COUNT..][..tile.len()].copy_from_slice(tile);
-        add_four(&values, 1, &mut quads[LANE_COUNT..][..tile.len()]);
-        add_four(&quads, 4, tile);
-        let (vectors, remainder) = tile.as_chunks_mut::<LANE_COUNT>();
-        for vector in vectors {
+        add_four::<1>(&values, &mut quads);
+        add_four::<4>(&quads, &mut spans);
+        for vector in &mut spans.as_chunks_mut::<LANE_COUNT>().0[1..] {
             sums = std::array::from_fn(|lane| sums[lane].wrapping_add(vector[lane]));
             *vector = sums;
         }
-        remainder.iter_mut().zip(sums).for_each(|(byte, sum)| *byte = byte.wrapping_add(sum));
+        tile.copy_from_slice(&spans[LANE_COUNT..][..tile.len()]);
     }
 }
 
