@@ -317,13 +317,17 @@ impl PushSender {
             })
         };
         let (mut chunks, mut calls) = (std::pin::pin!(chunks.fuse()), FuturesUnordered::new());
-        let mut window = CHUNK_WINDOW_MIN;
+        let mut sent_count = 0;
+        let mut window =
+            self.priorities.estimate_window(target).clamp(CHUNK_WINDOW_MIN, CHUNK_WINDOW_MAX);
         loop {
-            let open_window = self.priorities.limit_window(target, window);
+            let is_starting = plan.base.is_none() && sent_count < CHUNK_WINDOW_MIN / 2;
+            let open_window = self.priorities.limit_window(target, window, is_starting);
             let (is_last, latency) = tokio::select! {
                 biased;
                 Some(chunk) = chunks.next(), if calls.len() < open_window => {
                     calls.push(send_chunk(chunk));
+                    sent_count += 1;
                     continue;
                 }
                 Some(outcome) = calls.next() => outcome?,

@@ -14,6 +14,9 @@ use crate::rpc::{Health, Peer, View};
 
 /// What a push keeps in flight however busy the primary pushes are, so that its receiver sees progress.
 const SECONDARY_WINDOW_MIN: usize = 2;
+/// What each primary chunk takes of the window of another push that is starting. With 1, that one would
+/// send as much as its primary until the window is full, which is a third of a file of 20 MB.
+const START_YIELD_FACTOR: usize = 8;
 /// The estimate of a site's rate is the highest recent sample, and decays by this for each sample.
 const RATE_DECAY: f64 = 0.98;
 /// Sites whose round trips differ by less are equally near, so that all nodes of a site choose alike.
@@ -73,14 +76,21 @@ impl PushPriorities {
     }
 
     /// Returns how much of `window` a push to `target` may use. Chunks to a silent peer take no share.
-    pub fn limit_window(&self, target: &PushTarget, window: usize) -> usize {
+    pub fn limit_window(&self, target: &PushTarget, window: usize, is_starting: bool) -> usize {
         if target.is_primary {
             return window;
         }
         let counts = self.chunk_counts.lock();
         let moving = counts.values().filter(|(peer, _)| peer.get_health() == Health::Healthy);
         let primary_count: u64 = moving.map(|(_, count)| count.get_sum()).sum();
-        window.saturating_sub(primary_count as usize).max(SECONDARY_WINDOW_MIN)
+        let factor = if is_starting { START_YIELD_FACTOR } else { 1 };
+        window.saturating_sub(factor * primary_count as usize).max(SECONDARY_WINDOW_MIN)
+    }
+
+    /// Returns the chunks that `target` has lately taken in one round trip, or 0.
+    pub fn estimate_window(&self, target: &PushTarget) -> usize {
+        let rate = self.rates.lock().get(&target.site).copied().unwrap_or(0.0);
+        (rate * target.peer.get_round_trip().as_secs_f64()).ceil() as usize
     }
 
     /// Notes that a chunk took `latency` while a full `window` of its push was in flight.
