@@ -255,7 +255,7 @@ impl PushReceiver {
         chunks: mpsc::Receiver<Chunk>,
     ) -> Outcome<(ReceivedPush, PushEnd)> {
         let prefix_sender = watch::Sender::new(None);
-        let mut prefixes = prefix_sender.subscribe();
+        let (mut prefixes, mut arrivals) = (prefix_sender.subscribe(), prefix_sender.subscribe());
         let rebuild_prefixes = async move {
             let mut rebuild = IncomingRebuild::new(key, base);
             while !plan.expects_confirmation
@@ -271,8 +271,15 @@ impl PushReceiver {
             }
             (rebuild, prefixes)
         };
-        let check_base = async {
-            let id @ (_, hash) = (key, base.filter(|_| plan.expects_confirmation)?);
+        let check_base = async move {
+            let id @ (_, hash) = (key, base?);
+            // A rebuild starts with the first prefix that finds its base cached.
+            let mut is_needed = plan.expects_confirmation;
+            while !is_needed {
+                arrivals.changed().await.ok()?;
+                let is_cached = |store: &ContentStore| Ok(store.has_cached_content(key, hash));
+                is_needed = self.store.access_content(id, is_cached).ok()?;
+            }
             // The insert repeats a check that fails, and records the damage.
             let check = move |receiver: &Self| {
                 receiver.store.access_content(id, |store| Ok(store.check_base(key, hash).ok()))
@@ -286,10 +293,8 @@ impl PushReceiver {
         let finish = move || {
             drop(prefixes);
             let (received, end) = outcome?;
-            Ok((
-                ReceivedPush { blob: rebuild.finish(received.blob), checked_base, ..received },
-                end,
-            ))
+            let blob = rebuild.finish(received.blob, checked_base.as_ref());
+            Ok((ReceivedPush { blob, checked_base, ..received }, end))
         };
         self.executor.run_blocking(finish).await
     }

@@ -93,8 +93,15 @@ pub(super) enum BaseCheck<'a> {
     Skipped,
 }
 
+impl CheckedBase {
+    pub(super) fn covers_links(&self, entries: &[Entry], epoch: u64) -> bool {
+        self.epoch == epoch && self.entries == entries
+    }
+}
+
 impl ContentStore {
-    /// Does the longest part of `insert_confirmed` while the confirming node still rebuilds the content.
+    /// Does the longest part of `insert_confirmed` while the confirming node still rebuilds the content,
+    /// and spares the insert of an `IncomingRebuild` the same check.
     pub fn check_base(&self, key: StorageKey, hash: ContentHash) -> Result<CheckedBase> {
         let chain = self.find_base_links(key, hash)?;
         self.check_links(&chain)?;
@@ -171,8 +178,7 @@ impl ContentStore {
         }
         // The delta may have changed in the confirming node's memory between its rebuild and its hash.
         staged.encoding.verify_checksums()?;
-        let is_current =
-            |checked: &CheckedBase| (checked.epoch, &checked.entries) == (epoch, &chain.entries);
+        let is_current = |checked: &CheckedBase| checked.covers_links(&chain.entries, epoch);
         if let BaseCheck::Required(checked_base) = base_check
             && !chain.is_checked()
             && !checked_base.is_some_and(is_current)

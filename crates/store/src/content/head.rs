@@ -198,6 +198,10 @@ impl BufferPool {
 }
 
 impl ContentStore {
+    pub fn has_cached_content(&self, key: StorageKey, hash: ContentHash) -> bool {
+        self.caches.has_whole(key, hash)
+    }
+
     /// Prepares a content as the base of an insert. Plain links are only read, since the insert folds
     /// them in the pass that it makes anyway. Token links take long to convert, so their content is cached.
     pub fn prepare_base(&self, key: StorageKey, hash: ContentHash) -> Result<()> {
@@ -209,7 +213,8 @@ impl ContentStore {
         }
         match chain {
             Some(chain) if chain.encodings.iter().any(|link| link.is_token_delta()) => {
-                self.preload_base(key, hash)?
+                // The insert probably waits by its end, and would not find another buffer in time.
+                return self.preload_base(key, hash);
             }
             Some(chain) if !chain.is_checked() => self.check_links(&chain)?,
             _ => {}

@@ -12,6 +12,7 @@ use deltastore_model::{ContentHash, StorageKey};
 use super::ContentStore;
 use super::cache::RebuildPermit;
 use super::chain::{StoredChain, compute_work_limit};
+use super::confirmation::CheckedBase;
 use super::head::{ContentLoader, LoadedContent};
 use super::record::Entry;
 use super::staging::Base;
@@ -20,8 +21,10 @@ use crate::{Blob, Result, StoreError};
 /// What was rebuilt from the very bytes that an insert will store.
 pub(crate) struct RebuiltContent {
     pub(super) content: LoadedContent,
-    /// The links of the base, which were read and checksummed. Empty for a snapshot.
+    /// The links of the base. Empty for a snapshot.
     base_entries: Vec<Entry>,
+    /// Whether those were read and checksummed meanwhile.
+    pub(super) is_base_checked: bool,
     epoch: u64,
 }
 
@@ -81,7 +84,7 @@ impl IncomingRebuild {
     /// will hold a snapshot, or one that arrives after the base of a delta has been cached.
     fn start_rebuild(&self, store: &ContentStore, prefix: Blob) -> Result<Option<Progress>> {
         let is_ready = match self.base {
-            Some(hash) => store.caches.has_whole(self.key, hash),
+            Some(hash) => store.has_cached_content(self.key, hash),
             None => prefix.get_length() > store.options.inline_bytes_max as u64,
         };
         let is_in_memory = prefix.is_in_memory();
@@ -112,13 +115,14 @@ impl IncomingRebuild {
         if chain.is_some() && !loader.keeps_bytes() {
             return Err(StoreError::NotFound);
         }
-        store.check_links_during(chain.as_ref(), || loader.load_parts(&view, end))?;
+        loader.load_parts(&view, end)?;
         let base_entries = chain.map(|chain| chain.entries).unwrap_or_default();
         Ok(Some(Progress { windows, is_in_memory, view, loader, base_entries, epoch, _permit }))
     }
 
     /// Returns `blob`, the complete encoding, with the result for its insert if a rebuild was started.
-    pub fn finish(mut self, blob: Blob) -> Blob {
+    /// The insert checks the links of the base, unless `checked_base` covers them.
+    pub fn finish(mut self, blob: Blob, checked_base: Option<&CheckedBase>) -> Blob {
         let Some(Ok(Progress { windows, loader, base_entries, epoch, .. })) =
             self.take_progress(&blob).map(|progress| progress.extend_to(blob.clone()))
         else {
@@ -127,7 +131,10 @@ impl IncomingRebuild {
         // A read finds the windows by the table at the end, and the rebuild found them by their heads.
         match Encoding::open(Arc::new(blob.clone())) {
             Ok(encoding) if encoding.has_windows_of(&windows) => {
-                blob.with_rebuilt(RebuiltContent { content: loader.finish(), base_entries, epoch })
+                let is_base_checked =
+                    checked_base.is_some_and(|checked| checked.covers_links(&base_entries, epoch));
+                let content = loader.finish();
+                blob.with_rebuilt(RebuiltContent { content, base_entries, is_base_checked, epoch })
             }
             _ => blob,
         }

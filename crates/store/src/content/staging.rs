@@ -249,8 +249,10 @@ impl ContentStore {
         let is_cached = !is_recompressed && self.caches.keeps_head(target.content.size);
         let rebuilt = staged.blob.take_rebuilt();
         let rebuilt = rebuilt.filter(|rebuilt| rebuilt.is_current(staged.base, precondition.epoch));
-        let verify = || match rebuilt.map(|rebuilt| rebuilt.content) {
-            Some(LoadedContent { hash, bytes, signature, .. }) => {
+        let verify = || match rebuilt.map(|rebuilt| (rebuilt.content, rebuilt.is_base_checked)) {
+            Some((LoadedContent { hash, bytes, signature, .. }, is_base_checked)) => {
+                let unchecked = staged.base.filter(|_| !is_base_checked);
+                unchecked.map(|base| self.check_links(base.chain)).transpose()?;
                 check_rebuilt_hash(hash, target.content.hash)?;
                 Ok((bytes.or(target.bytes.clone()), signature))
             }

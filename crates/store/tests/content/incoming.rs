@@ -17,7 +17,12 @@ fn encode_bytes(base: Option<&[u8]>, target: &[u8]) -> Bytes {
 }
 
 /// Returns the received encoding, and the length that was rebuilt after each chunk.
-fn receive_chunks(store: &Fixture, base: Option<&[u8]>, bytes: &Bytes) -> (Encoded, Vec<usize>) {
+fn receive_chunks(
+    store: &Fixture,
+    base: Option<&[u8]>,
+    bytes: &Bytes,
+    checks_base: bool,
+) -> (Encoded, Vec<usize>) {
     let base = base.map(compute_hash);
     let mut incoming = store.begin_encoding(KEY, base, None, true).unwrap();
     let mut rebuild = IncomingRebuild::new(KEY, base);
@@ -26,7 +31,9 @@ fn receive_chunks(store: &Fixture, base: Option<&[u8]>, bytes: &Bytes) -> (Encod
         rebuild.rebuild_windows(store, prefix) as usize
     };
     let lengths = bytes.chunks(bytes.len().div_ceil(CHUNK_COUNT)).map(receive_chunk).collect();
-    (Encoded { base, blob: rebuild.finish(incoming.finish(store).unwrap().0) }, lengths)
+    let checked = base.filter(|_| checks_base).and_then(|hash| store.check_base(KEY, hash).ok());
+    let blob = rebuild.finish(incoming.finish(store).unwrap().0, checked.as_ref());
+    (Encoded { base, blob }, lengths)
 }
 
 /// Checks that only the intact `bytes` are stored, and only as `target`. Returns the rebuilt lengths.
@@ -42,7 +49,7 @@ fn check_verification(base: Option<&[u8]>, target: &[u8], bytes: Bytes) -> Vec<u
     let [.., lengths] = cases.map(|(bytes, expected, is_stored)| {
         let mut store = create_head_store();
         let base_count = base.map(|base| store.insert_raw(None, base)).into_iter().count() as u64;
-        let (encoded, lengths) = receive_chunks(&store, base, &bytes);
+        let (encoded, lengths) = receive_chunks(&store, base, &bytes, true);
         let request = create_encoded_request(KEY, encoded, expected);
         assert_eq!(store.insert_replicated(request).is_ok(), is_stored);
         assert_eq!(store.get_statistics().content_count, base_count + u64::from(is_stored));
@@ -92,14 +99,14 @@ fn an_arriving_delta_checks_the_links_of_its_cached_base_once() {
     // So short a delta stays in memory. One that moves to a file is rebuilt again from there.
     versions[1][MIB] ^= 1;
     let (base, delta) = (&versions[0][..], encode_bytes(Some(&versions[0]), &versions[1]));
-    for is_damaged in [false, true] {
+    for (is_damaged, checks_base) in [(false, false), (false, true), (true, false), (true, true)] {
         let store = create_head_store();
         store.insert_raw(None, base);
         if is_damaged {
             store.flip_stored_byte(&base[HEAD_SIZE - 1000..][..32]);
         }
         let start_bytes = store.get_statistics().disk_read_bytes;
-        let (encoded, _) = receive_chunks(&store, Some(base), &delta);
+        let (encoded, _) = receive_chunks(&store, Some(base), &delta, checks_base);
         let result = store.insert_replicated(create_encoded_request(KEY, encoded, &versions[1]));
         if is_damaged {
             assert!(matches!(result, Err(StoreError::MissingBase)), "{result:?}");
@@ -116,7 +123,8 @@ fn a_rebuild_does_not_count_after_its_base_was_stored_again() {
     let (store, versions) = (create_head_store(), create_history(13, HEAD_SIZE, 2));
     let base = &versions[0][..];
     store.insert_raw(None, base);
-    let (encoded, _) = receive_chunks(&store, Some(base), &encode_bytes(Some(base), &versions[1]));
+    let (encoded, _) =
+        receive_chunks(&store, Some(base), &encode_bytes(Some(base), &versions[1]), true);
     store.drop_key(KEY);
     store.run_maintenance();
     store.insert_raw(None, base);
@@ -135,7 +143,7 @@ fn at_most_eight_contents_are_rebuilt_while_they_arrive() {
     };
     let (are_started, mut rebuilds): (Vec<_>, Vec<_>) = (0..9).map(|_| start_rebuild()).unzip();
     assert_eq!(are_started, [[true; 8].as_slice(), &[false]].concat());
-    let blob = rebuilds.pop().unwrap().finish(encoded.blob.clone());
+    let blob = rebuilds.pop().unwrap().finish(encoded.blob.clone(), None);
     let request = create_encoded_request(KEY, Encoded { base: None, blob }, &content);
     store.insert_replicated(request).unwrap();
     store.read_content(KEY, &content).unwrap();
