@@ -47,6 +47,15 @@ pub(super) fn find_signature(bytes: &[u8], range: Range<usize>) -> Option<Signat
     )
 }
 
+/// Returns the offset of the last Zstandard frame that starts before `end`.
+pub(super) fn find_last_frame(bytes: &[u8], end: usize) -> Option<usize> {
+    let is_frame = |&offset: &usize| {
+        get_frame_header_length(&bytes[offset..])
+            .is_some_and(|length| offset + length < bytes.len())
+    };
+    memchr::memmem::rfind_iter(&bytes[..end], b"\x28\xb5\x2f\xfd").find(is_frame)
+}
+
 fn parse_header(bytes: &[u8]) -> Option<(usize, State)> {
     let length = match *bytes {
         [first, second, ..] if !may_start_header(first, second) => return None,

@@ -1,6 +1,6 @@
 //! Finds a cursor from which a scan reaches an offset, without the bytes long before it.
 
-use super::signature::{Signature, find_signature};
+use super::signature::{Signature, find_last_frame, find_signature};
 use super::streams::{DAMAGED_STREAM_BYTES_MIN, STREAM_BYTES_MIN};
 use super::window::Window;
 use super::{Cursor, State};
@@ -19,9 +19,13 @@ const TESTED_STEP_COUNT_MAX: usize = 32;
 pub fn find_restart_point(bytes: &[u8], offset: u64, end: u64) -> Option<Cursor> {
     let window = Window::new(bytes.into(), offset);
     let (data, end) = (&window.data, window.convert_to_data_position(8 * end) / 8);
-    let block_offset = (0..end).rfind(|offset| is_dynamic_header(data, 8 * offset));
+    // The search for a block takes a hundred times as long as that for a frame.
+    let frame_offset = find_last_frame(data, end);
+    let mut block_offsets = frame_offset.map_or(0, |offset| offset + 1)..end;
+    let block_offset = block_offsets.rfind(|offset| is_dynamic_header(data, 8 * offset));
     // The first block of a stream is one too.
-    let start = block_offset.map_or(0, |offset| offset.saturating_sub(HEADER_BYTES_MAX));
+    let start = block_offset
+        .map_or(frame_offset.unwrap_or(0), |offset| offset.saturating_sub(HEADER_BYTES_MAX));
     let find_next = |last: &Signature| find_signature(data, last.range.start + 1..end);
     let signatures = std::iter::successors(find_signature(data, start..end), find_next);
     let is_valid = |signature: &Signature| {
