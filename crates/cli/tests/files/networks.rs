@@ -116,8 +116,17 @@ fn long_message_crosses_the_link_once_for_each_page() {
 
 #[test]
 fn later_save_of_a_large_file_is_one_request_and_survives_a_wrong_signature() {
+    check_later_saves(6 << 20);
+}
+
+#[test]
+fn later_save_of_a_medium_file_is_one_request_and_survives_a_wrong_signature() {
+    check_later_saves(600 << 10);
+}
+
+fn check_later_saves(size: usize) {
     let cluster = DevCluster::start(2, 1);
-    let (fixture, mut content) = (Fixture::new(&cluster, "art", 0), create_content(0, 6 << 20));
+    let (fixture, mut content) = (Fixture::new(&cluster, "art", 0), create_content(0, size));
     let (clone_directory, requests) =
         (cluster.get_directory().join("clone"), Arc::new(Mutex::new(0)));
     let shared_requests = requests.clone();

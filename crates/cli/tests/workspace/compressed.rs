@@ -58,6 +58,21 @@ fn the_first_edit_after_a_clone_is_a_token_delta() {
 }
 
 #[test]
+fn the_first_edit_of_new_files_of_one_change_is_a_token_delta() {
+    let cluster = DevCluster::start(2, 1);
+    let proxy = Proxy::start(&cluster.get_urls("a"), |_| Verdict::Forward);
+    let author = User::create_clone(&cluster, "a").use_proxy(&proxy);
+    let byte_counts = [0, 1].map(|edit_count| {
+        author.write_file("other", [edit_count as u8]);
+        author.write_file("large", create_version(6_000_000, edit_count));
+        author.run_text(&["save", "-m", "edit"], 0);
+        proxy.take_byte_count()
+    });
+    assert!(byte_counts[1] < byte_counts[0] / 4, "byte_counts={byte_counts:?}");
+    assert!(User::create_clone(&cluster, "b").take_snapshot() == author.take_snapshot());
+}
+
+#[test]
 fn a_save_succeeds_while_its_cache_is_deleted() {
     let cluster = DevCluster::start(2, 1);
     let author = User::create_clone(&cluster, "a");
