@@ -6,7 +6,7 @@
 use super::compare::{MULTIPLIER, count_common_prefix, load_word};
 use crate::instruction::Match;
 use std::ops::Range;
-use std::rc::Rc;
+use std::sync::Arc;
 
 const LOOKAHEAD_BYTES: usize = 32;
 /// A new diagonal needs this many equal bytes in the lookahead,
@@ -117,7 +117,7 @@ fn list_unused_ranges(reference: Reference, copies: &[Match]) -> Vec<Range<usize
 pub(super) struct Aligner<'a> {
     pub reference: Reference<'a>,
     pub target: &'a [u8],
-    index: Rc<DenseIndex>,
+    index: Arc<DenseIndex>,
     /// The copies of the first stage that the scan has not passed. They are candidates too.
     hints: &'a [Match],
     first_step: usize,
@@ -131,7 +131,7 @@ impl<'a> Aligner<'a> {
         copies: &'a [Match],
         first_step: usize,
     ) -> Self {
-        Self { reference, target, index: Rc::new(index), hints: copies, first_step }
+        Self { reference, target, index: Arc::new(index), hints: copies, first_step }
     }
 
     /// Passes disjoint segments of `gap` to `emit`, in order. `diagonals` are those of the copies

@@ -65,6 +65,12 @@ impl Effort {
         if let Self::Tokens = self { 128 << 10 } else { WINDOW_BYTES }
     }
 
+    /// Returns how many bytes of a section's gaps one thread aligns. A save of one or two windows
+    /// would otherwise wait up to 20 ms for one.
+    pub(super) fn get_group_bytes(self) -> usize {
+        if let Self::AllEdits | Self::DenseEdits = self { 64 << 10 } else { WINDOW_BYTES }
+    }
+
     /// Returns the step of the alignment just after a match.
     pub(super) fn get_first_step(self) -> usize {
         if let Self::Tokens = self { 2 } else { 1 }

@@ -104,8 +104,7 @@ impl<'a> Matcher<'a> {
         let bytes = self.base.read_range(range.clone())?;
         let reference = Reference { bytes: &bytes, offset: range.start };
         let index = DenseIndex::build(reference, window_copies, gap_bytes);
-        let mut aligner =
-            Aligner::new(reference, target, index, copies, self.effort.get_first_step());
+        let aligner = Aligner::new(reference, target, index, copies, self.effort.get_first_step());
         let cost_model = CostModel::estimate(target, &gaps);
         let gaps = attach_diagonals(gaps, &anchors, *offset);
         if alignment == Alignment::AfterTrial
@@ -113,15 +112,21 @@ impl<'a> Matcher<'a> {
         {
             return Ok(None);
         }
-        let mut classifier = Classifier::new(reference, target, cost_model);
-        let mut matches = Vec::new();
-        for (index, (gap, diagonals)) in gaps.into_iter().enumerate() {
-            aligner.align_gap(gap, diagonals, &mut |segment| {
-                classifier.classify_segment(segment, &mut matches);
-            });
-            if let Some(&anchor) = anchors.get(index) {
-                push_match(&mut matches, anchor);
+        let align_group = |group: Vec<(Gap, Option<Match>)>| {
+            let mut classifier = Classifier::new(reference, target, cost_model);
+            let (mut aligner, mut matches) = (aligner.clone(), Vec::new());
+            for ((gap, diagonals), anchor) in group {
+                aligner.align_gap(gap, diagonals, &mut |segment| {
+                    classifier.classify_segment(segment, &mut matches);
+                });
+                anchor.into_iter().for_each(|anchor| push_match(&mut matches, anchor));
             }
+            Result::Ok(matches)
+        };
+        let group_bytes = self.effort.get_group_bytes();
+        let (groups, mut matches) = (group_gaps(gaps, &anchors, group_bytes), Vec::new());
+        for next in map_in_parallel(groups, align_group)?.into_iter().flatten() {
+            push_match(&mut matches, next);
         }
         let differences = reference.compute_differences(target, &matches);
         Ok(Some((matches, differences)))
@@ -155,6 +160,30 @@ fn attach_diagonals(gaps: Vec<Range<usize>>, anchors: &[Match], offset: u64) -> 
         (gap, [std::mem::replace(&mut diagonal, next_diagonal), next_diagonal])
     };
     gaps.into_iter().enumerate().map(attach).collect()
+}
+
+/// Returns `gaps` in groups of about `group_bytes`, each gap with the anchor after it.
+fn group_gaps(
+    gaps: Vec<Gap>,
+    anchors: &[Match],
+    group_bytes: usize,
+) -> Vec<Vec<(Gap, Option<Match>)>> {
+    let (mut groups, mut group, mut byte_count) = (Vec::new(), Vec::new(), 0);
+    for (index, (mut gap, diagonals)) in gaps.into_iter().enumerate() {
+        while gap.len() / 2 > group_bytes {
+            group.push(((gap.start..gap.start + group_bytes, diagonals), None));
+            groups.push(std::mem::take(&mut group));
+            (gap.start, byte_count) = (gap.start + group_bytes, 0);
+        }
+        byte_count += gap.len();
+        group.push(((gap, diagonals), anchors.get(index).copied()));
+        if byte_count >= group_bytes {
+            groups.push(std::mem::take(&mut group));
+            byte_count = 0;
+        }
+    }
+    groups.extend((!group.is_empty()).then_some(group));
+    groups
 }
 
 /// Returns the copies that are final, and the range to align before each and after the last.
