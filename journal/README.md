@@ -469,6 +469,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`lock` and `edit` exited with 0 without the lock](bugs/workspace/lock-missed-files.md)
 - [The workspace's record of a lock differed from the cluster's](bugs/workspace/lock-record-differed.md)
 - [Repeated criss-cross merges gave a whole-file conflict](bugs/workspace/long-criss-cross-merge.md)
+- [`sync` and `rm` removed the last copy of a content that every site had lost](bugs/workspace/lost-content-loses-last-copy.md)
 - [After five lost saves, a file conflicted with its own base](bugs/workspace/lost-saves-conflict-with-own-base.md)
 - [A client in a container missed a mapped edit on overlayfs](bugs/workspace/mapped-edit-on-overlayfs.md)
 - [Two resolutions of one overlap made the whole file overlap](bugs/workspace/markers-after-equal-resolutions.md)
@@ -499,6 +500,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A removed file could return with another file's bytes](bugs/workspace/removed-file-returns-with-other-bytes.md)
 - [A chain of renames was saved or reverted in part](bugs/workspace/rename-chain-split.md)
 - [Renaming a directory exposed its ignored files](bugs/workspace/rename-exposes-ignored-files.md)
+- [A rename was stored as a copy with a new file id](bugs/workspace/rename-gets-new-file-id.md)
 - [A hint named the wrong new path](bugs/workspace/rename-wrong-successor.md)
 - [Several reorderings made reads slow](bugs/workspace/reordering-chain.md)
 - [A repeated `mv` split a directory](bugs/workspace/repeated-mv-nests-directory.md)

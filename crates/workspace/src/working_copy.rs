@@ -203,6 +203,9 @@ pub trait WorkingCopy: Send + Sync {
     /// removals. It skips those that fail.
     fn flush_files(&self, locations: Vec<&str>);
 
+    /// Makes the next replacement of a file with `hash` move that to `path`, if the volume can.
+    fn keep_replaced_file(&self, _hash: ContentHash, _path: PathBuf) {}
+
     /// Returns the files that a program wrote after a command had replaced or removed them.
     fn find_late_writes(&self) -> Vec<LateWrite> {
         Vec::new()

@@ -1,4 +1,4 @@
-//! `.deltastore/cache/`: the unsaved texts that commands wrote, and what the client library keeps for
+//! `.deltastore/cache/`: the contents that the check for stale edits needs, and what the client library keeps for
 //! later transfers of this workspace. All of it is checked before use, and may be removed.
 
 use std::fs::{self, File};
@@ -48,7 +48,19 @@ impl WorkspaceCache {
         fs::write(path, text)
     }
 
-    /// Returns the result of `keep_written_text`, if it is intact.
+    /// Returns where to keep a replaced working file with `content`, unless the files of this command,
+    /// which have `used_bytes`, would then exceed the budget.
+    pub fn reserve_file(&self, content: Content, used_bytes: &mut u64) -> Option<PathBuf> {
+        let path = self.get_written_path(content.hash);
+        *used_bytes = Some(*used_bytes + content.size).filter(|bytes| *bytes <= TOTAL_BYTES_MAX)?;
+        fs::create_dir_all(path.parent()?).ok().map(|()| path)
+    }
+
+    pub fn remove_file(&self, content: Content) {
+        let _ = fs::remove_file(self.get_written_path(content.hash));
+    }
+
+    /// Returns the result of `keep_written_text` or of `reserve_file`, if it is intact.
     pub async fn find_written_file(&self, content: Content) -> Option<PathBuf> {
         find_intact_file(self.get_written_path(content.hash), content).await
     }

@@ -249,4 +249,11 @@ fn a_rename_that_needs_two_changes_is_resumed_after_the_first() {
     // With another message, the pending change is discarded and planned again.
     ann.run_json(&["save", "-m", "resume"], 0);
     assert!(ann.list_unsaved().is_empty());
+    let [first, last] = ["0", "9999"].map(|name| {
+        let [old, new] =
+            ["old", "new"].map(|top| ann.get_heads(&format!("{top}/{directory}/{name}")));
+        assert_eq!(old[0]["file_id"], new[0]["file_id"], "name={name}");
+        new[0]["change"].clone()
+    });
+    assert_ne!(first, last);
 }

@@ -141,6 +141,9 @@ fn the_check_for_stale_edits_downloads_only_deltas() {
         bob.run_json(&["sync", path], 0);
         if is_damaged {
             bob.damage_cache();
+            for entry in fs::read_dir(bob.root.join(".deltastore/cache/written")).unwrap() {
+                fs::write(entry.unwrap().path(), vec![0; older.len()]).unwrap();
+            }
         }
         let edited = edit_content(if is_stale { &older } else { &newer }, 2 << 20);
         bob.write_file(path, edited);

@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use serde_json::json;
 use tempfile::TempDir;
 
+use crate::common::proxy::{Proxy, Verdict};
 use crate::save_checks::{create_long_text, save_stale_edit, write_stale_edit};
 use crate::unmerged_edits::{assert_lines, save_line};
 use crate::user::{User, create_content, list_fields, start_pair};
@@ -307,4 +308,28 @@ fn a_small_stale_edit_of_an_unmarked_scene_is_refused() {
     write_by_rename(&bob, "scene", create_scene(3, 0));
     let output = bob.create_command(&["save", "-m", "edit"]).output().unwrap();
     assert_eq!(output.status.code(), Some(3), "the stale edit is missed");
+}
+
+#[test]
+fn the_check_of_a_large_file_reads_no_version_from_the_site() {
+    let (cluster, ann, bob) = start_pair(&[]);
+    let create_scene = |edited_indexes: &[usize]| {
+        let mut scene = create_content(0, 3 << 20);
+        edited_indexes.iter().for_each(|index| scene[index << 20..][..5000].reverse());
+        scene
+    };
+    ann.save_file("scene", create_scene(&[]), 0);
+    bob.run_json(&["sync"], 0);
+    bob.save_file("scene", create_scene(&[0]), 0);
+    ann.run_json(&["sync"], 0);
+    let proxy = Proxy::start(&cluster.get_urls("a"), |line| match line.contains("/v1/read") {
+        true => Verdict::Refuse(r#"{"error": "invalid_request", "message": "injected"}"#),
+        false => Verdict::Forward,
+    });
+    let kept_directory = ann.root.join(".deltastore/cache/written");
+    for (edited_indexes, status, kept_count) in [(&[2][..], 3, 1), (&[0, 2], 0, 0)] {
+        ann.write_file("scene", create_scene(edited_indexes));
+        ann.use_proxy(&proxy).run_json(&["save", "-m", "edit"], status);
+        assert_eq!(fs::read_dir(&kept_directory).unwrap().count(), kept_count);
+    }
 }

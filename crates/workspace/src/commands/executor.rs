@@ -24,7 +24,9 @@ use crate::commands::executor::aliases::{record_aliases, rename_aliases};
 use crate::commands::executor::ignore_files::{prune_ignore_files, retain_ignore_files};
 use crate::commands::executor::permissions::update_moved_permissions;
 use crate::commands::executor::prune::prune_directories;
-use crate::commands::executor::replacements::{finish_replacements, record_replacements};
+use crate::commands::executor::replacements::{
+    finish_replacements, keep_saved_versions, record_replacements,
+};
 use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
 use crate::commands::held_locks::{lock_for_edit, release_keys};
 use crate::commands::lost_versions::retained_files::{retain_lost_contents, settle_retained_files};
@@ -154,9 +156,14 @@ pub async fn apply_plan(
     }
     record_replaced_spellings(workspace, &plan)?;
     let replacing = record_replacements(workspace, &plan.writes, &mut plan.update)?;
+    let keeps_files =
+        depot.is_some_and(|depot| keep_saved_versions(workspace, depot, &plan.writes));
     let sync = commit_intentions(workspace, &mut plan)?;
     let (mut update, mut absent_keys) = (Update::default(), HashSet::new());
     let mut results = perform_writes(workspace, depot, &plan, sync).await?;
+    if keeps_files {
+        workspace.cache.evict_files();
+    }
     finish_replacements(workspace, (&plan.writes, &mut results), replacing, &mut update);
     for (write, result) in plan.writes.iter().zip(&results) {
         record_result(write, result, &mut update, &mut applied);

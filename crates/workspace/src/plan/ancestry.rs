@@ -13,8 +13,6 @@ pub struct Ancestry {
     /// The versions with content, in any order.
     history: Vec<Version>,
     predecessors: HashMap<VersionId, Vec<VersionId>>,
-    /// Each parent of a move that belongs to another file, with an equal ancestor of the moved file.
-    equal_ancestors: Vec<(VersionId, VersionId)>,
     /// The versions that are copies of another file.
     copy_ids: HashSet<VersionId>,
 }
@@ -61,8 +59,7 @@ impl Ancestry {
             Some(origin) => matches!(origin, Origin::New | Origin::Rename | Origin::Copy),
             None => infer_replacement(version) == Some(true),
         };
-        let (replacements, mut moves) =
-            (Vec::from_iter(history.iter().map(replaces_parents)), Vec::new());
+        let replacements = Vec::from_iter(history.iter().map(replaces_parents));
         for (version, is_replacement) in history.iter().zip(replacements) {
             let ids = ancestry.predecessors.entry(version.id).or_default();
             if is_replacement {
@@ -72,18 +69,11 @@ impl Ancestry {
             // A rename has one source, so the end of its old path has the heads that it merges.
             let moved_ids = ended.get(&(version.change, source_id));
             ids.extend(moved_ids.into_iter().flatten());
-            moves.extend(version.parents.first().and_then(|id| versions.get(id)).zip(moved_ids));
             let has_source_id =
                 versions.get(&source_id).is_some_and(|s| s.file_id == version.file_id);
             if moved_ids.is_none() && !has_source_id {
                 ancestry.copy_ids.insert(version.id);
             }
-        }
-        for (parent, moved_ids) in moves {
-            let ancestors = ancestry.collect_ancestors(moved_ids);
-            let equal = (ancestors.iter().filter_map(|id| versions.get(id)))
-                .filter(|other| other.hash == parent.hash && other.file_id != parent.file_id);
-            ancestry.equal_ancestors.extend(equal.map(|other| (parent.id, other.id)));
         }
         Self { history, ..ancestry }
     }
@@ -109,18 +99,7 @@ impl Ancestry {
         let common = &self.collect_ancestors(ours) & &self.collect_ancestors(&[theirs]);
         let versions = self.history.iter().filter(|version| common.contains(&version.id));
         let predecessors = versions.clone().flat_map(|version| &self.predecessors[&version.id]);
-        let mut earlier = self.collect_ancestors(&Vec::from_iter(predecessors.copied()));
-        // Such a parent stands for its equal. As a second base, it would overlap every edit since.
-        for (parent, id) in &self.equal_ancestors {
-            if earlier.contains(id) && common.contains(parent) && !earlier.contains(parent) {
-                let has_other_base = versions.clone().any(|version| {
-                    version.id != *parent
-                        && !earlier.contains(&version.id)
-                        && self.collect_ancestors(&[version.id]).contains(id)
-                });
-                earlier.extend(has_other_base.then_some(parent));
-            }
-        }
+        let earlier = self.collect_ancestors(&Vec::from_iter(predecessors.copied()));
         versions.filter(|version| !earlier.contains(&version.id)).collect()
     }
 

@@ -170,6 +170,8 @@ pub struct FileState {
     /// The latest first.
     pub earlier_bases: Vec<EarlierBase>,
     pub conflict: ConflictRecord,
+    /// Whether this workspace has saved `base`. The content cache then has no copy of it.
+    pub is_saved_here: bool,
 }
 
 impl FileState {

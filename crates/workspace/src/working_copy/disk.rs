@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use deltastore_client::{Error, FileStat, Result, UploadInput};
-use deltastore_model::fold_path;
+use deltastore_model::{ContentHash, fold_path};
 use parking_lot::Mutex;
 
 use self::platform::{Capabilities, Directory};
@@ -48,6 +48,8 @@ pub struct Disk {
     volumes: Mutex<HashMap<u64, Volume>>,
     /// What `reserve_replaced_path` has granted.
     replaced_usage: Mutex<Usage>,
+    /// The arguments of `keep_replaced_file`.
+    kept_paths: Mutex<HashMap<ContentHash, PathBuf>>,
     clock: Clock,
     write_log: WriteLog,
 }
@@ -82,6 +84,7 @@ impl Disk {
             capabilities_by_volume: Mutex::default(),
             volumes: Mutex::default(),
             replaced_usage: Mutex::default(),
+            kept_paths: Mutex::default(),
             clock: Clock::new(root.join(STATE_DIRECTORY).join("clock")),
             write_log: WriteLog::new(root),
         })
@@ -401,6 +404,10 @@ impl WorkingCopy for Disk {
         };
         durability::map_syncs(locations, flush_file);
         let _ = self.sync_directories(directories.into_iter().map(String::from).collect());
+    }
+
+    fn keep_replaced_file(&self, hash: ContentHash, path: PathBuf) {
+        self.kept_paths.lock().insert(hash, path);
     }
 
     fn find_late_writes(&self) -> Vec<LateWrite> {

@@ -5,11 +5,15 @@ use deltastore_model::Content;
 
 use crate::commands::executor::writer::WriteResult;
 use crate::plan::{Write, WriteSource};
+use crate::remote::depot::Depot;
 use crate::state::Update;
 use crate::state::file::{FileMode, FileValue};
 use crate::state::replacements::Replacement;
 use crate::working_copy::get_local_value;
 use crate::workspace::Workspace;
+
+/// A node computes the delta of a smaller file in a few milliseconds.
+const KEPT_BYTES_MIN: u64 = 2 << 20;
 
 /// A write that changes the record of its file.
 pub struct ReplacingWrite {
@@ -71,6 +75,23 @@ pub fn record_replacements(
         replacing.push(ReplacingWrite { index, previous, needs_watch });
     }
     Ok(replacing)
+}
+
+/// Makes `writes` keep the large versions that this workspace has saved, which no cache has. The check for
+/// stale edits would otherwise wait for a node to compute their deltas. Returns whether there are any.
+pub fn keep_saved_versions(workspace: &Workspace, depot: &Depot<'_>, writes: &[Write]) -> bool {
+    let mut used_bytes = 0;
+    for write in writes.iter().filter(|w| w.file.is_saved_here && w.replaces_content()) {
+        if let Ok(Some(version)) = depot.prefix.create_reference(&write.file.path, write.file.base)
+            && version.content.size >= KEPT_BYTES_MIN
+            && get_content(get_local_value(&write.local)) == Some(version.content)
+            && depot.cluster.find_cached_base(&version).is_none()
+            && let Some(path) = workspace.cache.reserve_file(version.content, &mut used_bytes)
+        {
+            workspace.files.keep_replaced_file(version.content.hash, path);
+        }
+    }
+    used_bytes > 0
 }
 
 /// Restores the records of the writes that failed, and watches the files that the others wrote. That

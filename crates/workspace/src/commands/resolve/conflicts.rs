@@ -75,7 +75,7 @@ pub fn record_shown_files<'a>(
 }
 
 /// Returns whether a version of `key` that no deletion follows was saved with another file's copy of its
-/// parent. That is how a rename and a new file at its old path are stored.
+/// parent. That is how a rename and a new file at its old path were stored before versions had origins.
 async fn may_be_reused(depot: &Depot<'_>, key: &str) -> Result<bool> {
     let log = depot.fetch_log(key, None).await?;
     let deleted = collect_ancestors(&log, log.iter().filter(|v| v.deleted).map(|v| v.id));
@@ -83,7 +83,7 @@ async fn may_be_reused(depot: &Depot<'_>, key: &str) -> Result<bool> {
         let copies = depot.list_successors(version.change, &version.parents).await?;
         Ok(copies.iter().any(|(_, id)| *id != version.id))
     };
-    let edits = log.iter().filter(|version| !deleted.contains(&version.id));
+    let edits = log.iter().filter(|v| v.origin.is_none() && !deleted.contains(&v.id));
     Ok(map_concurrently(edits, has_copy).await?.contains(&true))
 }
 

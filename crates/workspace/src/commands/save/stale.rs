@@ -144,16 +144,19 @@ async fn find_named_version(
     Ok((current_content != Some(value.content)).then_some((path, base)))
 }
 
-/// Returns a checked file with the content of each of `versions`: that of the content cache, or a download in
+/// Returns a checked file with the content of each of `versions`: that of a cache, or a download in
 /// `directory`. A version that the cluster will never serve has none, and gives no evidence.
 async fn locate_versions(
+    workspace: &Workspace,
     depot: &Depot<'_>,
     versions: Vec<VersionReference>,
     directory: &Path,
 ) -> Result<Vec<Option<PathBuf>>> {
-    let find_cached = async |version: &VersionReference| {
-        find_intact_file(depot.cluster.find_cached_base(version)?.file, version.content).await
-    };
+    let find_cached =
+        async |version: &VersionReference| match depot.cluster.find_cached_base(version) {
+            Some(base) => find_intact_file(base.file, version.content).await,
+            None => workspace.cache.find_written_file(version.content).await,
+        };
     let mut paths = join_all(versions.iter().map(find_cached)).await;
     for (index, version) in versions.iter().enumerate() {
         if paths[index].is_some() {
@@ -319,7 +322,8 @@ async fn find_loaded_version(
     let merge = written_file.filter(|_| !record.written_content.is_some_and(is_version));
     let (versions, loaded): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
     let mut paths =
-        locate_versions(depot, [&versions[..], &current].concat(), directory.path()).await?;
+        locate_versions(workspace, depot, [&versions[..], &current].concat(), directory.path())
+            .await?;
     let mut newer = Vec::from_iter(paths.split_off(versions.len()).into_iter().flatten());
     let older = paths.into_iter().zip(loaded).filter_map(|(path, loaded)| Some((path?, loaded)));
     let mut older = Vec::from_iter(older);
@@ -362,10 +366,12 @@ pub fn record_saved_entries(
         {
             watch.end_watch(&key, None);
         }
-        update.put_replacement(
-            &key,
-            &edited_content.into_iter().fold(record, Replacement::count_saved_edit),
-        );
+        let replaced_values = Vec::from_iter(record.versions.iter().filter_map(|(_, b)| b.value));
+        let record = edited_content.into_iter().fold(record, Replacement::count_saved_edit);
+        if record.versions.is_empty() {
+            replaced_values.iter().for_each(|value| workspace.cache.remove_file(value.content));
+        }
+        update.put_replacement(&key, &record);
     }
     Ok(())
 }

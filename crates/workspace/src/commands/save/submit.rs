@@ -447,6 +447,7 @@ async fn record_versions(
         // A sync since the interruption may have moved the working file on.
         if previous.get_base_id() == entry.base_id {
             file.is_open = previous.is_open && (save.keeps_open || renewed.contains(&key));
+            file.is_saved_here = true;
             file.stat = local.and_then(|local| local.get_reliable_stat());
             update.put_file(&key, &file);
         }

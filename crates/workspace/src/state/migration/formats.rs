@@ -132,6 +132,7 @@ impl From<FileStateV4> for FileState {
             is_removed: file.is_removed,
             earlier_bases: file.earlier_bases.into_iter().map(convert_earlier).collect(),
             conflict: Default::default(),
+            is_saved_here: false,
         }
     }
 }

@@ -187,13 +187,16 @@ fn crosses_volumes(result: &io::Result<()>) -> bool {
 }
 
 impl Disk {
-    /// Like `verify_file`. Returns where to keep the file if it may have a writer.
+    /// Like `verify_file`. Returns where to keep the file, if it may have a writer or is still needed.
     fn prepare_replacement(
         &self,
         path: &Path,
         expected: &LocalFile,
     ) -> io::Result<Option<PathBuf>> {
-        Ok(verify_file(path, expected)?.then(|| self.reserve_replaced_path(expected)).flatten())
+        Ok(match verify_file(path, expected)? {
+            true => self.reserve_replaced_path(expected),
+            false => self.kept_paths.lock().remove(&expected.value.content.hash),
+        })
     }
 
     fn install_entry(
