@@ -12,6 +12,8 @@ import urllib.request
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta, timezone
+from pathlib import Path
+from random import Random
 from types import SimpleNamespace
 from urllib.parse import urlencode
 
@@ -171,7 +173,8 @@ def test_depot_shows_changes_conflicts_locks_and_renames(page, client, token, de
     expect(page.locator("tbody tr")).to_contain_text(["old.txtdeleted"])
     page.get_by_role("link", name="Changes").click()
     page.get_by_role("row").filter(has_text="Rename it").get_by_role("link").click()
-    expect(page.locator("tbody tr")).to_have_text([f"{depot}/new.txt (from {old.path})renamed1 B"])
+    expected_row = f"{depot}/new.txt (from {old.path})renamed1 BCompare"
+    expect(page.locator("tbody tr")).to_have_text([expected_row])
     open_view(page, view="history", path=f"{depot}/copy.txt")
     expect(page.get_by_text(f"copied from {old.path}")).to_be_visible()
     open_view(page, view="history", path=old.path)
@@ -596,3 +599,138 @@ def test_directories_are_folded_as_nodes_fold_them(page, client, token, depot):
     sign_in(page, token)
     open_view(page, view="files", prefix=f"{depot}/")
     expect(page.get_by_role("link", name="-directory")).to_have_count(3)
+
+
+@pytest.mark.parametrize("width", [500, 720, 1000, 1400])
+def test_long_author_leaves_download_in_view(page, client, url, depot, width):
+    user = {"user": "w" * 256, "write": [depot]}
+    token = client._send_json("POST", "/v1/tokens", user)["token"]
+    path, author = f"{depot}/a.png", Client(url, token)
+    author.save_file(path, create_png(1, 1), parents=[], message="first")
+    author.lock_files(path, workspace="desk")
+    page.set_viewport_size({"width": width, "height": 2000})
+    sign_in(page, token)
+    open_view(page, view="history", path=path)
+    expect(page.get_by_role("button", name="Download")).to_be_in_viewport(ratio=0.99)
+    expect(page.locator("td .user")).to_have_attribute("title", user["user"])
+    for view in ("files", "changes"):
+        open_view(page, view=view, prefix=f"{depot}/")
+        expect(page.locator(f"main[data-view={view}] td time")).to_be_in_viewport(ratio=0.99)
+
+
+def test_filter_finds_files_of_a_large_change_and_outlasts_a_visit(page, client, token, depot):
+    old = client.save_file(f"{depot}/\u00c9cole/old", b"1", parents=[])
+    entries = [ChangeEntry(f"{depot}/d{index % 7}/f{index:04}", b"", []) for index in range(3000)]
+    client.save_change([*entries, ChangeEntry(old.path, b"2", [old])])
+    sign_in(page, token)
+    open_view(page, view="change", prefix=f"{depot}/", change=2)
+    for text, expected_status in [
+        ("", "Showing 100 of 3,001 files."),
+        ("/D3/ /f29", "15 matching files in all."),
+        ("absent", "No file matches."),
+        ("added", "Showing 100 of 3,000 matching files."),
+        ("e\u0301COLE modified", "1 matching file in all."),
+    ]:
+        page.get_by_label("Filter").fill(text)
+        expect(page.get_by_role("status")).to_have_text(expected_status)
+    page.get_by_role("link", name="old", exact=True).click()
+    expect(page.get_by_role("heading", name="All versions")).to_be_visible()
+    page.go_back()
+    expect(page.get_by_role("status")).to_have_text("1 matching file in all.")
+
+
+def compare_row(page, text):
+    page.get_by_role("row").filter(has_text=text).get_by_role("button", name="Compare").click()
+
+
+def test_comparison_shows_changed_lines_as_text(page, client, token, depot):
+    lines = [f"line {index}\n" for index in range(1, 21)]
+    text = client.save_file(f"{depot}/text", "".join(lines).encode(), parents=[])
+    binary = client.save_file(f"{depot}/binary", b"\0" * (8 << 20), parents=[])
+    lines[1], lines[19] = f"{MARKUP}\u202e\r\n", "line 20"
+    edits = [(text, "".join(lines).encode()), (binary, b"\0")]
+    client.save_change([ChangeEntry(old.path, new, [old]) for old, new in edits], message="edit")
+    sign_in(page, token)
+    open_view(page, view="change", prefix=f"{depot}/", change=3)
+    compare_row(page, "/text")
+    expect(page.locator(".lines tbody tr")).to_have_text(
+        [
+            "11line 1",
+            "2\u2212line 2",
+            f"2+{MARKUP}\\u{{202e}}CRLF",
+            *(f"{number}{number}line {number}" for number in (3, 4, 5, 17, 18, 19)),
+            "20\u2212line 20",
+            "20+line 20no newline",
+        ]
+    )
+    expect(page.locator(".follows-gap")).to_have_text("1717line 17")
+    expect(page.locator("img")).to_have_count(0)
+    compare_row(page, "/binary")
+    expect(page.get_by_text("The file is binary.")).to_be_visible()
+    compare_row(page, "/text")
+    expect(page.locator(".lines")).to_be_hidden()
+    open_view(page, view="history", path=text.path)
+    compare_row(page, text.id[:12])
+    expect(page.locator(".lines ins")).to_have_count(20)
+
+
+def count_common_lines(old_lines, new_lines):
+    counts = [0] * (len(new_lines) + 1)
+    for old_line in old_lines:
+        previous = counts[:]
+        for index, new_line in enumerate(new_lines):
+            matched_count = previous[index] + (old_line == new_line)
+            counts[index + 1] = max(matched_count, previous[index + 1], counts[index])
+    return counts[-1]
+
+
+def test_line_differences_give_the_new_text_with_the_fewest_edits(page):
+    rng = Random(1)
+    pairs = [[rng.choices("abc", k=rng.randrange(30)) for _ in range(2)] for _ in range(500)]
+    too_different = [
+        ["same", *(f"{side}{index}" for index in range(3000)), "same"] for side in "ab"
+    ]
+    script = """async (pairs) => {
+        const { compareLines } = await import("/web/lines.js");
+        return pairs.map((pair) => compareLines(...pair));
+    }"""
+    *results, fallback = page.evaluate(script, [*pairs, too_different])
+    assert (fallback["isMinimal"], len(fallback["rows"])) == (False, 6002)
+    for (old_lines, new_lines), result in zip(pairs, results, strict=True):
+        rows = result["rows"]
+        removed = {row["oldIndex"] for row in rows if "newIndex" not in row}
+        added = {row["newIndex"] for row in rows if "oldIndex" not in row}
+        kept = [line for index, line in enumerate(old_lines) if index not in removed]
+        assert kept == [line for index, line in enumerate(new_lines) if index not in added]
+        assert result["isMinimal"] and len(kept) == count_common_lines(old_lines, new_lines)
+        for lines, name in ((old_lines, "oldIndex"), (new_lines, "newIndex")):
+            assert all(lines[row[name]] == row["line"] for row in rows if name in row)
+
+
+def test_shelf_is_listed_compared_and_downloaded(page, client, url, depot, tmp_path, monkeypatch):
+    grant = {"user": f"{depot}/{MARKUP}", "write": [depot]}
+    variables = {"DELTASTORE_URL": url}
+    variables["DELTASTORE_TOKEN"] = client._send_json("POST", "/v1/tokens", grant)["token"]
+    client.save_file(f"{depot}/old.txt", b"same\nbefore\n", parents=[])
+    client.save_file(f"{depot}/wall.png", create_png(10, 10), parents=[])
+    run_cli("clone", depot, tmp_path / "workspace", **variables)
+    monkeypatch.chdir(tmp_path / "workspace")
+    run_cli("mv", "old.txt", "new.txt", **variables)
+    Path("new.txt").write_bytes(b"same\nafter\n")
+    Path("wall.png").write_bytes(create_png(20, 10))
+    name = run_cli("shelve", "-m", "For review", **variables)["shelf"]
+    sign_in(page, variables["DELTASTORE_TOKEN"])
+    open_view(page, view="files", prefix=f"{depot}/")
+    page.get_by_role("link", name="Shelves").click()
+    expect(page.get_by_role("status")).to_have_text("1 shelf in all.")
+    page.get_by_role("link", name=name).click()
+    expect(page.get_by_role("heading")).to_have_text(f"Shelf {name}")
+    expect(page.locator("td:nth-child(2)")).to_have_text(["renamed", "modified"])
+    assert download_content(page, "new.txt") == b"same\nafter\n"
+    compare_row(page, "new.txt")
+    expect(page.locator("del, ins")).to_have_text(["before", "after"])
+    compare_row(page, "wall.png")
+    expect(page.locator("figcaption")).to_contain_text(["10 \u00d7 10", "20 \u00d7 10"])
+    run_cli("shelf", "delete", name, **variables)
+    page.get_by_role("link", name="Other shelves").click()
+    expect(page.get_by_role("status")).to_have_text("No shelves.")

@@ -2,8 +2,9 @@
 
 import {
   createBadge, createDirectoryHeader, createElement, createField, createForcedBadge, createForm, createLink, createMessage, createPathLinks,
-  createRow, createSize, createText, createTime, foldPath, formatCount, getDepotPrefix, openRoute,
+  createRow, createSize, createText, createTime, createUserName, foldPath, formatCount, getDepotPrefix, openRoute,
 } from "./common.js";
+import { createComparisonButton, loadBase } from "./comparison.js";
 import { createDepotTables } from "./depots.js";
 import { PAGE_LENGTH_MAX, requestAllPages, requestJson } from "./requests.js";
 import { createPagedTable } from "./table.js";
@@ -51,7 +52,7 @@ async function createChangeTable(view, prefix) {
     createItemRow: (change) => {
       const link = createLink({ view: "change", prefix, change: change.number }, `#${change.number}`);
       const message = [createForcedBadge(change), createIncompleteBadge(change), createMessage(change.message.split("\n")[0])];
-      return createRow([link, message, createText(change.author), change.site, createTime(change.time)], 1);
+      return createRow([link, message, createUserName(change.author), change.site, createTime(change.time)], 1);
     },
   });
   const notes = [
@@ -70,13 +71,8 @@ export async function renderChanges(view) {
   return [...createDirectoryHeader(prefix, "changes"), createFilterForm(view.route, prefix), ...tables];
 }
 
-/**
- * Returns a change, by number or id, with all its readable versions. `renames` has, by folded path,
- * the new version of each file that it copies, and deletes or replaces with a copy of another path.
- */
-export async function loadChange(depotPrefix, selector) {
-  const pages = await requestAllPages("changes", selector, { prefix: depotPrefix, limit: PAGE_LENGTH_MAX });
-  const versions = pages.flatMap((page) => page.versions);
+/** Returns, by folded path, the new version of each file that `versions` copy, and delete or replace with a copy of another path. */
+export function findRenames(versions) {
   const isReplaced = ({ path, copied_from: source }) => source && source.path !== path;
   const removals = versions.filter((version) => version.hash === null || isReplaced(version));
   const removalsByPath = new Map(removals.map((version) => [foldPath(version.path), version]));
@@ -87,30 +83,67 @@ export async function loadChange(depotPrefix, selector) {
     const removesSource = removal && (removal.hash === null || removal.parents?.includes(version.copied_from.id));
     if (removesSource && !renames.has(sourcePath)) renames.set(sourcePath, version);
   }
-  return { ...pages[0].change, versions, renames, isPartial: pages.some((page) => page.is_partial) };
+  return renames;
+}
+
+/** Returns a change, by number or id, with all its readable versions and its `renames`. */
+export async function loadChange(depotPrefix, selector) {
+  const pages = await requestAllPages("changes", selector, { prefix: depotPrefix, limit: PAGE_LENGTH_MAX });
+  const versions = pages.flatMap((page) => page.versions);
+  return { ...pages[0].change, versions, renames: findRenames(versions), isPartial: pages.some((page) => page.is_partial) };
 }
 
 export const isRename = (change, { id, copied_from: source }) => change.renames.get(foldPath(source.path))?.id === id;
 
+export function describeAction(change, version) {
+  if (version.hash === null) return "deleted";
+  if (version.copied_from) return isRename(change, version) ? "renamed" : "copied";
+  return version.origin === "new" || !version.parents?.length ? "added" : "modified";
+}
+
 function createVersionRow(change, version) {
-  const { id, path, parents = [], hash, copied_from: source = null } = version;
+  const { id, path, hash, copied_from: source = null } = version;
   const origin = source === null ? [] : [" (from ", ...createPathLinks(source.path, source.id), ")"];
-  const action = source !== null ? (isRename(change, version) ? "renamed" : "copied") : parents.length === 0 ? "added" : "modified";
   const deleted = hash === null;
-  return createRow([[...createPathLinks(path, id), ...origin], deleted ? null : action, createSize({ ...version, deleted })], 0);
+  return createRow([
+    [...createPathLinks(path, id), ...origin],
+    deleted ? null : describeAction(change, version),
+    createSize({ ...version, deleted }),
+    version.purged ? null : createComparisonButton({ ...version, author: change.author }, loadBase),
+  ], 0);
+}
+
+/** Returns the files of a change or a shelf, with a filter that `view.state` keeps. */
+export async function createFileTable(view, change, headings, createFileRow) {
+  const versions = change.versions.filter(({ path, hash }) => hash !== null || !change.renames.has(foldPath(path)));
+  const texts = versions.map((version) => foldPath(`${version.path}\n${version.copied_from?.path ?? ""}\n${describeAction(change, version)}`));
+  const container = createElement("div");
+  const showFiles = async (filter) => {
+    const words = foldPath(filter).split(/\s+/).filter((word) => word !== "");
+    const table = await createPagedTable(view, {
+      headings,
+      noun: words.length > 0 ? "matching file" : "file",
+      emptyText: versions.length > 0 ? "No file matches." : "No file that you may read.",
+      stepLength: STEP_LENGTH,
+      loadPage: () => [versions.filter((_, index) => words.every((word) => texts[index].includes(word))), null],
+      createItemRow: (version) => createFileRow(change, version),
+    });
+    container.replaceChildren(...table);
+  };
+  const oninput = ({ target }) => {
+    view.state.rowCounts.clear();
+    showFiles((view.state.filter = target.value));
+  };
+  const value = view.state.filter ?? "";
+  const field = createField("Filter", { type: "search", value, oninput, dir: "auto", placeholder: "parts of a path, or added, deleted…" });
+  await showFiles(value);
+  return [versions.length > 1 ? createElement("form", { onsubmit: (event) => event.preventDefault() }, field) : null, container];
 }
 
 export async function renderChange(view) {
   const prefix = getDepotPrefix(`${view.route.get("prefix") ?? ""}/`);
   const change = await loadChange(prefix, view.route.get("change") ?? "");
-  const table = await createPagedTable(view, {
-    headings: ["Path", "", "Size"],
-    noun: "file",
-    emptyText: "No file that you may read.",
-    stepLength: STEP_LENGTH,
-    loadPage: () => [change.versions.filter(({ path, hash }) => hash !== null || !change.renames.has(foldPath(path))), null],
-    createItemRow: (version) => createVersionRow(change, version),
-  });
+  const table = await createFileTable(view, change, ["Path", "", "Size", ""], createVersionRow);
   const partialBadge = change.isPartial ? createBadge("your rights hide some files") : null;
   const listLink = createLink({ view: "changes", prefix, number: change.number }, "Earlier changes");
   return [

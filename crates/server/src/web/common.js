@@ -35,6 +35,8 @@ export const createBadge = (text) => createElement("span", { className: "badge" 
 export const createForcedBadge = ({ forced }) => (forced ? Object.assign(createBadge("forced"), { title: "Saved despite a lock" }) : null);
 /** Isolates a user's text, so that its direction does not reorder the text around it. */
 export const createText = (text) => createElement("bdi", {}, text);
+/** Like `createText`, and shortens a name that would displace the other cells of its row. */
+export const createUserName = (name) => createElement("bdi", { className: "user", title: name }, name);
 export const createMessage = (text) => createElement("div", { className: "message", dir: "auto" }, text);
 export const createLink = (route, text) =>
   createElement("a", { href: `#${new URLSearchParams(route)}` }, createText(text));
@@ -85,7 +87,7 @@ export function createPathLinks(path, version = null) {
   });
 }
 
-const TABS = { files: "Files", changes: "Changes", conflicts: "Conflicts", locks: "Locks" };
+const TABS = { files: "Files", changes: "Changes", conflicts: "Conflicts", locks: "Locks", shelves: "Shelves" };
 
 /** Returns the heading of a directory, and the links to its other views. */
 export function createDirectoryHeader(prefix, currentView) {
@@ -109,8 +111,10 @@ export function formatBytes(byteCount) {
 
 export const createTime = (time) =>
   createElement("time", { dateTime: time, title: time }, TIME_FORMAT.format(new Date(time)));
+/** Returns the path under which the content of a saved or shelved version is read. */
+export const getStoredPath = (version) => version.shelf?.path ?? version.path;
 export const hasContent = (version) => !version.deleted && !version.purged;
 export const createSize = (version) =>
   hasContent(version) ? formatBytes(version.size) : createBadge(version.deleted ? "deleted" : "purged");
 export const formatNumber = (number) => number.toLocaleString();
-export const formatCount = (count, noun) => `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+export const formatCount = (count, noun) => `${formatNumber(count)} ${count === 1 ? noun : `${noun.replace(/lf$/, "lve")}s`}`;

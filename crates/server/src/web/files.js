@@ -2,7 +2,7 @@
 
 import {
   createBadge, createDirectoryHeader, createElement, createField, createForm, createLink, createPathLinks, createRow,
-  createSize, createText, createTime, foldPath, formatCount, hasConflict, openRoute,
+  createSize, createText, createTime, createUserName, foldPath, formatCount, hasConflict, openRoute,
 } from "./common.js";
 import { attachLocks, createLockBadge } from "./locks.js";
 import { ignoreErrors, PAGE_LENGTH_MAX, requestAllPages, requestJson } from "./requests.js";
@@ -31,7 +31,7 @@ function createFileRow({ path, heads, locks }, label = createPathLinks(path)) {
   const getTime = (version) => Date.parse(version.time);
   const newest = heads.reduce((left, right) => (getTime(right) > getTime(left) ? right : left));
   const badges = [hasConflict(heads) ? createBadge(`${heads.length} heads`) : null, ...locks.map(createLockBadge)];
-  return createRow([label, badges, createSize(newest), createText(newest.author), createTime(newest.time)], 0);
+  return createRow([label, badges, createSize(newest), createUserName(newest.author), createTime(newest.time)], 0);
 }
 
 function createCollisionRow({ path, nested_path: nestedPath }) {

@@ -3,8 +3,9 @@
 import { isRename, loadChange } from "./changes.js";
 import {
   createBadge, createButton, createElement, createForcedBadge, createLink, createMessage, createPathLinks, createRow, createSize, createTable,
-  createText, createTime, foldPath, getDepotPrefix, hasConflict, hasContent,
+  createText, createTime, createUserName, foldPath, getDepotPrefix, getStoredPath, hasConflict, hasContent,
 } from "./common.js";
+import { createComparisonButton, loadBase } from "./comparison.js";
 import { loadHeads } from "./files.js";
 import { drawGraphRow } from "./graph.js";
 import { attachLocks, createLockBadge } from "./locks.js";
@@ -17,11 +18,14 @@ const INITIAL_PREVIEW_COUNT_MAX = 4;
 const HEADINGS = ["", "Change", "Version", "Message", "Author", "Site", "Time", "Size", "", ""];
 
 /** With a ticket the browser needs no header, and so streams the content to disk itself. An unreadable content gets none. */
-async function downloadVersion({ path, id }) {
+async function downloadVersion(version) {
+  const [path, id] = [getStoredPath(version), version.id];
   const { ticket } = await requestJson("tickets", path, { version: id });
   const href = buildUrl("files", path, { version: id, ticket });
-  createElement("a", { href, download: path.split("/").pop() }).click();
+  createElement("a", { href, download: version.path.split("/").pop() }).click();
 }
+
+export const createDownloadButton = (version) => createButton("Download", () => downloadVersion(version));
 
 const listOrigins = ({ parents, copied_from: source }) => [...new Set([...parents, ...(source ? [source.id] : [])])];
 
@@ -139,12 +143,12 @@ export async function renderHistory(view) {
       createNumber(version),
       createElement("code", { title: version.id }, version.id.slice(0, 12)),
       [headIds.has(version.id) ? createBadge(headLabel) : null, createForcedBadge(version), createMessage(version.message), createOrigin(version)],
-      createText(version.author),
+      createUserName(version.author),
       version.site,
       createTime(version.time),
       createSize(version),
-      hasPreview(version) ? createToggle(version) : null,
-      hasContent(version) ? createButton("Download", () => downloadVersion(version)) : null,
+      hasPreview(version) ? createToggle(version) : hasContent(version) ? createComparisonButton(version, loadBase) : null,
+      hasContent(version) ? createDownloadButton(version) : null,
     ];
     return Object.assign(createRow(cells, 3), { ariaCurrent: String(version.id === selectedId) });
   };

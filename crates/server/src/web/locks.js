@@ -1,7 +1,7 @@
 // Locks: their list, and the badges on their files.
 
 import {
-  createBadge, createDirectoryHeader, createPathLinks, createRow, createText, createTime, foldPath, getDepotPrefix,
+  createBadge, createDirectoryHeader, createPathLinks, createRow, createText, createTime, createUserName, foldPath, getDepotPrefix,
 } from "./common.js";
 import { PAGE_LENGTH_MAX, requestAllPages, requestJson } from "./requests.js";
 import { createPagedTable } from "./table.js";
@@ -21,7 +21,7 @@ export async function attachLocks(files, prefix) {
 }
 
 export function createLockBadge({ shared, user, workspace }) {
-  return Object.assign(createBadge([shared ? "open by " : "locked by ", createText(user)]), { title: workspace });
+  return Object.assign(createBadge([shared ? "open by " : "locked by ", createUserName(user)]), { title: workspace });
 }
 
 export async function renderLocks(view) {
@@ -37,7 +37,7 @@ export async function renderLocks(view) {
       return [page.locks, page.next_cursor];
     },
     createItemRow: ({ path, shared, user, workspace, time }) =>
-      createRow([createPathLinks(path), shared ? "open" : "locked", createText(user), createText(workspace), createTime(time)], 0),
+      createRow([createPathLinks(path), shared ? "open" : "locked", createUserName(user), createText(workspace), createTime(time)], 0),
   });
   return [...createDirectoryHeader(prefix, "locks"), ...table];
 }

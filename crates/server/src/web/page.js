@@ -7,10 +7,11 @@ import { createSearchForm, renderConflicts, renderFiles } from "./files.js";
 import { renderHistory } from "./history.js";
 import { renderLocks } from "./locks.js";
 import { cancelRequests, clearToken, getToken, setToken } from "./requests.js";
+import { renderShelf, renderShelves } from "./shelves.js";
 
 const VIEWS = new Map(Object.entries({
   files: renderFiles, conflicts: renderConflicts, history: renderHistory, changes: renderChanges,
-  change: renderChange, locks: renderLocks, cluster: renderCluster,
+  change: renderChange, locks: renderLocks, shelves: renderShelves, shelf: renderShelf, cluster: renderCluster,
 }));
 /** The views that reload by themselves. */
 const REFRESH_INTERVALS_MS = new Map([["cluster", 2000], ["locks", 5000]]);

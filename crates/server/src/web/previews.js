@@ -1,6 +1,6 @@
 // Image versions side by side, with a shared zoom and scroll position.
 
-import { createElement, createText, hasContent } from "./common.js";
+import { createElement, createText, getStoredPath, hasContent } from "./common.js";
 import { requestBlob } from "./requests.js";
 
 const PREVIEW_BYTES_MAX = 64 << 20;
@@ -12,7 +12,7 @@ export const hasPreview = (version) =>
   hasContent(version) && version.size <= PREVIEW_BYTES_MAX && IMAGE_NAME.test(version.path);
 
 async function loadImage(image, version) {
-  image.src = URL.createObjectURL(await requestBlob("files", version.path, { version: version.id }));
+  image.src = URL.createObjectURL(await requestBlob("files", getStoredPath(version), { version: version.id }));
   await image.decode().finally(() => URL.revokeObjectURL(image.src));
   image.style.setProperty("--width", `${image.naturalWidth}px`);
 }

@@ -33,8 +33,8 @@ export function buildUrl(resource, path, query = {}) {
   return `${target}?${new URLSearchParams(Object.entries(query).filter(([, value]) => value))}`;
 }
 
-/** Returns the response and its body. It fails if no byte arrives for `REQUEST_TIMEOUT_MS`. */
-async function fetchBody(url) {
+/** Returns the response and its body. It fails if no byte arrives for `REQUEST_TIMEOUT_MS`. With `expectsText`, a body ends at its first NUL. */
+async function fetchBody(url, expectsText) {
   const [viewSignal, timeoutController, chunks] = [viewController.signal, new AbortController(), []];
   let timer;
   const restartTimer = () => {
@@ -49,6 +49,7 @@ async function fetchBody(url) {
     for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
       chunks.push(chunk.value);
       restartTimer();
+      if (expectsText && chunk.value.includes(0)) await reader.cancel();
     }
     // This type keeps a browser from rendering the content as a page.
     return [response, new Blob(chunks, { type: "application/octet-stream" })];
@@ -63,7 +64,7 @@ async function fetchBody(url) {
 /** Sends `GET /v1/{resource}/{path}`, and throws an Error with a `code` unless it succeeds. */
 async function requestBody(readBody, ...request) {
   const viewSignal = viewController.signal;
-  const [response, blob] = await fetchBody(buildUrl(...request));
+  const [response, blob] = await fetchBody(buildUrl(...request), readBody === decodeText);
   const body = await (response.ok ? readBody(blob) : parseJson(blob).catch(() => ({ message: `status=${response.status}` })));
   viewSignal.throwIfAborted();
   if (response.ok) return body;
@@ -73,6 +74,12 @@ async function requestBody(readBody, ...request) {
 }
 
 const parseJson = async (blob) => JSON.parse(await blob.text());
+const decodeText = async (blob) => {
+  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(await blob.arrayBuffer());
+  return text.includes("\0") ? null : text;
+};
+/** Returns null for a binary content. */
+export const requestText = (...request) => requestBody(decodeText, ...request);
 export const requestBlob = (...request) => requestBody((blob) => blob, ...request);
 export const requestJson = (...request) => requestBody(parseJson, ...request);
 

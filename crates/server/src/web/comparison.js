@@ -1,0 +1,82 @@
+// What a version has changed: its lines, or its image beside the earlier one.
+
+import { createBadge, createButton, createElement, createRow, formatBytes, formatCount, getStoredPath } from "./common.js";
+import { compareLines, splitLines } from "./lines.js";
+import { createPreviewPanel, hasPreview } from "./previews.js";
+import { ignoreErrors, requestJson, requestText } from "./requests.js";
+import { createPagedTable } from "./table.js";
+
+/** As in the command line. */
+const TEXT_BYTES_MAX = 64 << 20;
+const STEP_LENGTH = 500;
+const SHOWN_CHARACTER_COUNT_MAX = 2000;
+
+const createNote = (text) => createElement("p", {}, text);
+/** Shows the characters that are invisible, or that reorder the others. */
+const escapeLine = (text) =>
+  text.replace(/[^\P{Cc}\t]|[\u2028-\u202e\u2066-\u2069\ufeff]/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+
+function createLineRow({ oldIndex, newIndex, line, followsGap }, hasMixedEndings) {
+  const [text, ending] = [line.replace(/\r?\n$/, ""), /\r?\n$/.exec(line.slice(-2))?.[0]];
+  const kind = oldIndex === undefined ? "ins" : newIndex === undefined ? "del" : "span";
+  const omittedCount = text.length - SHOWN_CHARACTER_COUNT_MAX;
+  const content = [
+    createElement(kind, {}, escapeLine(text.slice(0, SHOWN_CHARACTER_COUNT_MAX))),
+    omittedCount > 0 ? createBadge(`${formatCount(omittedCount, "more character")}`) : null,
+    kind !== "span" && ending === undefined ? createBadge("no newline") : null,
+    kind !== "span" && ending === "\r\n" && hasMixedEndings ? createBadge("CRLF") : null,
+  ];
+  const numbers = [oldIndex, newIndex].map((index) => (index === undefined ? null : String(index + 1)));
+  const row = createRow([...numbers, { ins: "+", del: "−", span: null }[kind], content], 3);
+  row.classList.toggle("follows-gap", followsGap === true);
+  return row;
+}
+
+/** `base` is null for a new file. */
+async function createComparison(base, version) {
+  const sides = [base, version].map((side) => (side?.hash ? side : null));
+  const present = sides.filter((side) => side !== null);
+  if (present.some((side) => side.purged)) return [createNote("A content is purged.")];
+  if (sides[0]?.hash === sides[1]?.hash) return [createNote("The content is unchanged.")];
+  if (present.every(hasPreview)) {
+    const createTitle = (side) => (side === version ? "After" : "Before");
+    return [createPreviewPanel(new Map(present.map((side) => [side.id, side])), createTitle)[0]];
+  }
+  if (present.some((side) => side.size > TEXT_BYTES_MAX)) return [createNote(`Only files of up to ${formatBytes(TEXT_BYTES_MAX)} are compared.`)];
+  const texts = await Promise.all(sides.map((side) => (side ? requestText("files", getStoredPath(side), { version: side.id }) : "")));
+  if (texts.includes(null)) return [createNote("The file is binary.")];
+  const { rows, isMinimal } = compareLines(...texts.map(splitLines));
+  const hasMixedEndings = rows.some(({ line }) => /(?<!\r)\n$/.test(line.slice(-2)));
+  const table = await createPagedTable({ state: { rowCounts: new Map() } }, {
+    headings: ["Before", "After", "", ""],
+    noun: "line",
+    emptyText: "The contents differ in no line; they may differ in bytes that are not UTF-8.",
+    stepLength: STEP_LENGTH,
+    loadPage: () => [rows, null],
+    createItemRow: (row) => createLineRow(row, hasMixedEndings),
+  });
+  table[0].className = "lines";
+  return isMinimal ? table : [createNote("So many lines differ that equal ones between them are shown as changed too."), ...table];
+}
+
+/** Returns the version that the saved `version` was made from: the source of a new path, or else the first parent. */
+export async function loadBase({ path, parents = [], copied_from: source, origin }) {
+  const base = source && (origin === "rename" || parents.length === 0) ? source : { path, id: parents[0] };
+  return base.id ? requestJson("versions", base.path, { version: base.id }).catch(ignoreErrors(["forbidden"], null)) : null;
+}
+
+/** Returns a button that shows or hides, below its row, how `version` differs from the result of `getBase`. */
+export function createComparisonButton(version, getBase) {
+  let detailRow = null;
+  const button = createButton("Compare", async () => {
+    if (detailRow === null) {
+      const [content, row] = [await createComparison(await getBase(version), version), button.closest("tr")];
+      detailRow = createElement("tr", { className: "comparison" }, createElement("td", { colSpan: row.cells.length }, content));
+      row.after(detailRow);
+    } else {
+      detailRow.hidden = !detailRow.hidden;
+    }
+    button.ariaExpanded = String(!detailRow.hidden);
+  });
+  return Object.assign(button, { ariaExpanded: "false" });
+}
