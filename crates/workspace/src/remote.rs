@@ -109,6 +109,8 @@ pub trait Cluster {
     fn find_cached_base(&self, version: &VersionReference) -> Option<LocalBase>;
     async fn try_base(&self, trial: BaseTrial) -> bool;
     fn preload_base(&self, base: &VersionReference);
+    /// See `DeltaCache::keep_signatures`.
+    fn keep_signatures(&self) {}
     /// Returns `None` if uploads need no preparation.
     fn create_hasher(&self) -> Option<UploadHasher>;
     /// `upload_bytes` is the total for the display of progress.

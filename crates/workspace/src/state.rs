@@ -51,6 +51,7 @@ impl Update {
     pub fn put_file(&mut self, key: &str, file: &FileState) {
         let is_empty = file.base.is_none()
             && !file.is_marked()
+            && file.get_recorded_mode() == Default::default()
             && file.list_loaded_bases().all(|base| base.value.is_none());
         self.put_value(key.as_bytes(), if is_empty { Vec::new() } else { encode_file(file) });
     }

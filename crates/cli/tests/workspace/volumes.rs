@@ -1,6 +1,7 @@
 //! Workspaces on volumes that hide writers, cache metadata or have no change time.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use crate::unix::run_wrapped;
 use crate::user::{User, start_pair};
@@ -93,6 +94,24 @@ fn an_edit_that_keeps_all_metadata_is_found() {
     run_on_fuse(&bob, "--ctime-from-mtime -o attr_timeout=0", script);
     ann.run_json(&["sync"], 0);
     assert_eq!(ann.read_text("kept"), "new");
+}
+
+#[test]
+fn unshelved_modes_are_saved_from_a_volume_without_executable_bits() {
+    let (_cluster, ann, bob) = start_pair(&FILES);
+    ann.run_json(&["tag", "create", "old"], 0);
+    for name in ["kept", "added"] {
+        ann.write_file(name, "script");
+        fs::set_permissions(ann.root.join(name), PermissionsExt::from_mode(0o755)).unwrap();
+    }
+    let name = ann.run_json(&["shelve", "-m", "scripts"], 0)["shelf"].clone();
+    let script =
+        format!(r#""$0" sync; "$0" unshelve {name}; test ! -x added; "$0" save -m scripts"#);
+    run_on_fuse(&bob, "--perms=f-x --chmod-ignore", &script);
+    for path in ["game/kept", "game/added"] {
+        let heads = ann.run_json(&["heads", path], 0);
+        assert!(heads["heads"][0]["attributes"]["executable"].is_string(), "{heads}");
+    }
 }
 
 #[test]

@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use deltastore_cache::ContentCache;
@@ -41,6 +41,7 @@ pub struct DeltaCache {
     free_bytes: AtomicUsize,
     token_deltas: Mutex<HashMap<(ContentHash, ContentHash), RequestBody>>,
     early_bytes: AtomicU64,
+    keeps_signatures: AtomicBool,
 }
 
 /// Adds each part that is read whole to a signature.
@@ -93,7 +94,14 @@ impl DeltaCache {
             free_bytes: DELTA_BYTES_MAX.into(),
             token_deltas: Mutex::default(),
             early_bytes: 0.into(),
+            keeps_signatures: false.into(),
         }
+    }
+
+    /// Leaves the stored signatures as they are from now on, because the contents that follow become
+    /// no file's parent.
+    pub fn keep_signatures(&self) {
+        self.keeps_signatures.store(true, Ordering::Relaxed);
     }
 
     /// Keeps `delta` if there is room for it.
@@ -198,6 +206,9 @@ impl DeltaCache {
 
     /// A failure only makes the next save of `path` fetch the signature.
     pub fn write_signature(&self, path: &FilePath, hash: ContentHash, builder: &SignatureBuilder) {
+        if self.keeps_signatures.load(Ordering::Relaxed) {
+            return;
+        }
         // A file that is truncated and written again is flushed when it is closed, on ext4.
         self.remove_signature(path);
         if let Some(signature) = builder.finish() {
@@ -208,7 +219,9 @@ impl DeltaCache {
     }
 
     pub fn remove_signature(&self, path: &FilePath) {
-        let _ = fs::remove_file(self.get_signature_path(path));
+        if !self.keeps_signatures.load(Ordering::Relaxed) {
+            let _ = fs::remove_file(self.get_signature_path(path));
+        }
     }
 }
 

@@ -152,15 +152,19 @@ pub async fn save_shelf(
 ) -> Result<Vec<SavedDocument>> {
     call.confirm_rights().await?;
     let node = &call.service.node;
-    let saved = node.save_shelf(header, entries).await?;
-    let first = &saved[0].version;
-    let locate_shelf = async {
-        let depot = first.entry.path.get_depot();
-        // This also brings a deletion that another site has acknowledged since an earlier attempt.
-        node.number_saved_changes(depot).await?;
-        let number = node.find_numbered_change(depot, NumberQuery::Change(first.change_id));
-        tokio::try_join!(number, fetch_shelf(node, &first.entry.path))
+    let prefix = PathPrefix::create_shelf_prefix(Some(&header.author));
+    let depot = prefix.get_depot().unwrap_or_default();
+    let store = async {
+        let saved = node.save_shelf(header, entries).await?;
+        let query = NumberQuery::Change(saved[0].version.change_id);
+        Result::Ok((saved, node.find_numbered_change(depot, query).await))
     };
+    // This brings a deletion that another site has acknowledged since an earlier attempt.
+    let catch_up = async { Ok(node.number_saved_changes(depot).await) };
+    let ((saved, change), catch_up) = tokio::try_join!(store, catch_up)?;
+    let first = &saved[0].version;
+    let locate_shelf =
+        async { Result::Ok((catch_up.and(change)?, fetch_shelf(node, &first.entry.path).await?)) };
     let (change, shelf) = locate_shelf.await.map_err(|error| {
         ErrorCode::OutcomeUnknown.with_message(format!(
             "the shelf is stored, but has no name yet ({}); repeat the request",

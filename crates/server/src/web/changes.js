@@ -135,7 +135,7 @@ export async function createFileTable(view, change, headings, createFileRow) {
     showFiles((view.state.filter = target.value));
   };
   const value = view.state.filter ?? "";
-  const field = createField("Filter", { type: "search", value, oninput, dir: "auto", placeholder: "parts of a path, or added, deleted…" });
+  const field = createField("Filter", { type: "search", value, oninput, dir: "auto", placeholder: "Parts of a path, or “deleted”" });
   await showFiles(value);
   return [versions.length > 1 ? createElement("form", { onsubmit: (event) => event.preventDefault() }, field) : null, container];
 }

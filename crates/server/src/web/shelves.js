@@ -21,8 +21,9 @@ export async function renderShelves(view) {
     emptyText: "No shelves.",
     stepLength: STEP_LENGTH,
     loadPage: () => [shelves.sort((left, right) => Date.parse(right.time) - Date.parse(left.time)), null],
-    createItemRow: ({ name, message, depot, site, time }) => {
-      const link = createElement("a", { href: createLink({ view: "shelf", name }, "").href }, createUserName(name));
+    createItemRow: ({ name, author, message, depot, site, time }) => {
+      const link = createLink({ view: "shelf", name }, name.slice(author.length));
+      link.prepend(createUserName(author));
       return createRow([link, createMessage(message.split("\n")[0]), createUserName(depot), site, createTime(time)], 1);
     },
   });

@@ -59,6 +59,7 @@ pub async fn shelve_files(
     options: &SaveOptions,
 ) -> Result<SaveReport> {
     check_message(&options.message)?;
+    depot.cluster.keep_signatures();
     record_stored_save(workspace, Some(depot)).await?;
     let (mut report, selection) = (SaveReport::default(), &expand_selection(workspace, selection)?);
     let rights = &mut Some(depot.fetch_rights().await?);

@@ -88,6 +88,7 @@ async fn merge_shelf(
     selection: &Selection,
     UnshelveOptions { policy, skips_locks }: UnshelveOptions,
 ) -> Result<UnshelveReport> {
+    depot.cluster.keep_signatures();
     let mut sides = pair_sides(&workspace.prefix, files, selection);
     let mut constraints = load_constraints(workspace)?;
     if skips_locks {

@@ -197,6 +197,10 @@ impl Cluster for Connection<'_> {
         self.client.preload_base(base);
     }
 
+    fn keep_signatures(&self) {
+        self.delta_cache.iter().for_each(|cache| cache.keep_signatures());
+    }
+
     fn create_hasher(&self) -> Option<UploadHasher> {
         let (cache, runtime) = (self.delta_cache.clone()?, tokio::runtime::Handle::current());
         Some(Arc::new(move |path, file, base| {

@@ -161,7 +161,7 @@ pub struct FileState {
     pub shown_heads: Vec<Head>,
     /// The version that `mv`, `cp` or `restore` put in the working file.
     pub source: Option<Source>,
-    /// The mode that goes with `source`, if it is not that of `base`.
+    /// The mode that a command last gave the working file, which its volume may be unable to store.
     pub source_mode: Option<FileMode>,
     /// Set by `edit`.
     pub is_open: bool,
@@ -212,7 +212,7 @@ impl FileState {
     /// Returns the mode of the version that the working file was written from.
     pub fn get_recorded_mode(&self) -> FileMode {
         let base_mode = self.get_base_value().map(|value| value.mode);
-        self.source.as_ref().and(self.source_mode).or(base_mode).unwrap_or_default()
+        self.source_mode.or(base_mode).unwrap_or_default()
     }
 
     pub fn get_parents(&self) -> Vec<VersionId> {
