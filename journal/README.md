@@ -74,6 +74,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The save path: who coordinates, and what a round trip buys](decisions/save-protocol.md)
 - [One scheduler: contexts and deadlines](decisions/scheduler.md)
 - [A second local copy of recent content](decisions/second-local-copy.md)
+- [Shelves](decisions/shelves.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Rebuilding an erased site](decisions/site-rebuild.md)
 - [Batches of small files](decisions/small-file-batches.md)

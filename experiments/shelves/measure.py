@@ -51,7 +51,7 @@ async def measure_edits(
     for version in range(1, 2 * ROUND_COUNT + 1):
         ann.write_files(create_files(version))
         await asyncio.sleep(1)
-        # The parity of the version alternates between the files, so that neither command has all easy edits.
+        # Which command gets the odd versions differs between the files.
         if (version + len(depot)) % 2:
             await time_command("save", ann, "save", "-m", "Edit")
             await time_command("sync", bob, "sync")
