@@ -22,7 +22,7 @@ export async function renderShelves(view) {
     stepLength: STEP_LENGTH,
     loadPage: () => [shelves.sort((left, right) => Date.parse(right.time) - Date.parse(left.time)), null],
     createItemRow: ({ name, author, message, depot, site, time }) => {
-      const link = createLink({ view: "shelf", name }, name.slice(author.length));
+      const link = Object.assign(createLink({ view: "shelf", name }, name.slice(author.length)), { ariaLabel: name });
       link.prepend(createUserName(author));
       return createRow([link, createMessage(message.split("\n")[0]), createUserName(depot), site, createTime(time)], 1);
     },
