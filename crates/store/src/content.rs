@@ -3,6 +3,7 @@
 //! The log is the authority and the index is derived from it (`storage`). Everything else here
 //! builds on `chain`, which loads the links from a content down to its snapshot.
 
+mod batch;
 mod cache;
 mod cached_base;
 mod chain;

@@ -332,11 +332,18 @@ impl Holder {
     ) -> Vec<Outcome<()>> {
         let size = encodings.iter().map(|(name, _)| name.content.size).sum();
         let insert = move |holder: &Holder| {
-            let mut outcomes = Vec::new();
-            for (name, encoded) in encodings {
+            let requests =
+                encodings.iter().map(|(name, encoded)| create_request(*name, encoded.clone()));
+            let (stored, mut outcomes) =
+                (holder.store.insert_small_batch(&Vec::from_iter(requests)), Vec::new());
+            for ((name, encoded), is_stored) in encodings.into_iter().zip(stored) {
                 if outcomes.last().is_none_or(Outcome::is_ok) {
                     let insert = ContentStore::insert_replicated;
-                    outcomes.push(holder.insert_on_thread(name, encoded, insert));
+                    outcomes.push(if is_stored {
+                        Ok(())
+                    } else {
+                        holder.insert_on_thread(name, encoded, insert)
+                    });
                 }
             }
             outcomes
@@ -354,17 +361,20 @@ impl Holder {
         if let Some(base) = encoded.base.filter(|_| JobContext::get_current_class().is_request()) {
             self.promote_spare((name.key, base));
         }
-        let request = InsertRequest {
-            key: name.key,
-            parent: encoded.base.or(name.parent),
-            expected_hash: Some(name.content.hash),
-            input: ContentInput::Encoded(encoded),
-        };
-        match self.store.insert_content(request, insert) {
+        match self.store.insert_content(create_request(name, encoded), insert) {
             // The user's request is valid; the sending node's copy is not.
             Err(Failure::Refused(error)) => Err(Failure::Storage(error.message)),
             outcome => outcome.map(drop),
         }
+    }
+}
+
+fn create_request(name: ContentName, encoded: Encoded) -> InsertRequest {
+    InsertRequest {
+        key: name.key,
+        parent: encoded.base.or(name.parent),
+        expected_hash: Some(name.content.hash),
+        input: ContentInput::Encoded(encoded),
     }
 }
 

@@ -124,6 +124,28 @@ impl ContentDisks {
         Err(failure.unwrap_or_else(|| self.create_no_disk_failure()))
     }
 
+    /// Calls `ContentStore::insert_small_batch` on the best disks, and returns which `requests` it stored.
+    pub fn insert_small_batch(&self, requests: &[InsertRequest]) -> Vec<bool> {
+        let (set, mut stored) = (self.get_set(), vec![false; requests.len()]);
+        let find_disk = |request: &InsertRequest| {
+            let target =
+                Target { key: request.key, hash: request.expected_hash, base: request.parent };
+            set.rank_disks(target).first().map(|disk| disk.id)
+        };
+        let disk_ids = Vec::from_iter(requests.iter().map(find_disk));
+        for disk in set.disks.iter().filter(|disk| disk_ids.contains(&Some(disk.id))) {
+            let indexes = Vec::from_iter(
+                (0..requests.len()).filter(|&index| disk_ids[index] == Some(disk.id)),
+            );
+            let batch = Vec::from_iter(indexes.iter().map(|&index| &requests[index]));
+            let results = disk.access_contents(|store| store.insert_small_batch(&batch));
+            for (index, is_stored) in indexes.into_iter().zip(results.unwrap_or_default()) {
+                stored[index] = is_stored;
+            }
+        }
+        stored
+    }
+
     /// Runs `operation` on the store that would take a content under `key` with `base`.
     pub fn access_insert_target<T>(
         &self,

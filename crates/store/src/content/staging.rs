@@ -18,7 +18,9 @@ use super::head::LoadedContent;
 use super::policy::Selection;
 use super::record::{ContentId, Entry, Flags, Header, IndexValue, get_hash_suffix};
 use super::spool::{Attachment, Spool, SpoolWriter};
+use super::storage::Writer;
 use super::{ContentStore, Encoded};
+use crate::log::SyncedAttachment;
 use crate::{Blob, Result};
 
 /// The content that is being stored.
@@ -285,7 +287,6 @@ impl ContentStore {
     }
 
     /// Stores the result of `localize_encoding`. Returns `None` if the caller needs another attempt.
-    /// This is the only way into the store, so it enforces the depth limit.
     pub(super) fn append_encoding(
         &self,
         (id, content): (ContentId, Content),
@@ -294,12 +295,6 @@ impl ContentStore {
         precondition: Precondition,
         flags: Flags,
     ) -> Result<Option<Entry>> {
-        let (depth, (rank, has_strict_rank)) =
-            (staged.get_depth(), staged.get_rank(precondition.previous));
-        assert!(
-            depth.max(rank.into()) <= CHAIN_DEPTH_MAX.into(),
-            "a staged encoding has depth={depth} and rank={rank}"
-        );
         let attachment = match attachment {
             Some(Attachment { mut writer, checksum, .. }) => {
                 // See `check_trailer`.
@@ -315,6 +310,39 @@ impl ContentStore {
             }
         };
         let writer = self.storage.lock_writer()?;
+        let Some(entry) =
+            self.append_record(&writer, (id, content), staged, attachment, precondition, flags)?
+        else {
+            return Ok(None);
+        };
+        let was_damaged = self.damage.contains(id);
+        self.damage.remove_repaired(id);
+        drop(writer);
+        // A file that held another encoding may have left wrong parts of its dependants.
+        if was_damaged && entry.header.attachment.is_some() {
+            self.evict_key(id.key);
+        }
+        self.caches.remove_chain(id);
+        Ok(self.check_written_record(&entry, precondition.epoch)?.then_some(entry))
+    }
+
+    /// Returns `None` unless `precondition` holds. This is the only way into the store, so it enforces
+    /// the depth limit.
+    pub(super) fn append_record(
+        &self,
+        writer: &Writer,
+        (id, content): (ContentId, Content),
+        staged: &StagedEncoding,
+        attachment: Option<(SyncedAttachment, [u8; 8])>,
+        precondition: Precondition,
+        flags: Flags,
+    ) -> Result<Option<Entry>> {
+        let (depth, (rank, has_strict_rank)) =
+            (staged.get_depth(), staged.get_rank(precondition.previous));
+        assert!(
+            depth.max(rank.into()) <= CHAIN_DEPTH_MAX.into(),
+            "a staged encoding has depth={depth} and rank={rank}"
+        );
         let previous = self.storage.get_index_value(id)?;
         if (self.storage.get_epoch(), previous) != (precondition.epoch, precondition.previous) {
             return Ok(None);
@@ -336,20 +364,12 @@ impl ContentStore {
             Some((file, checksum)) => writer.append_attached(id, header, file, checksum)?,
             None => writer.append_inline(id, header, &staged.blob.read_bytes(0, usize::MAX)?)?,
         };
-        let was_damaged = self.damage.contains(id);
-        self.damage.remove_repaired(id);
-        drop(writer);
-        // A file that held another encoding may have left wrong parts of its dependants.
-        if was_damaged && entry.header.attachment.is_some() {
-            self.evict_key(id.key);
-        }
-        self.caches.remove_chain(id);
-        Ok(self.check_written_record(&entry, precondition.epoch)?.then_some(entry))
+        Ok(Some(entry))
     }
 
     /// Reads the record back. If it is damaged, or has been moved or lost since, the caller's next
     /// attempt verifies the content in full.
-    fn check_written_record(&self, entry: &Entry, epoch: u64) -> Result<bool> {
+    pub(super) fn check_written_record(&self, entry: &Entry, epoch: u64) -> Result<bool> {
         match self.storage.read_body(entry) {
             Ok(_) => Ok(self.storage.get_epoch() == epoch),
             Err(error) if super::damage::is_damage(&error) => Ok(false),

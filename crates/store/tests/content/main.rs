@@ -1,5 +1,6 @@
 //! Tests of `ContentStore` and `Blob` through their public interface, on a simulated disk.
 
+mod batches;
 mod blob;
 mod chains;
 mod concurrency;
