@@ -1,6 +1,7 @@
 //! Commands: what a node asks of the leader of a log. A replica that receives one leads.
 
 use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -25,8 +26,8 @@ use super::state::{DepotLog, Leadership, Submission, list_candidates};
 use crate::consensus::{Vote, VotingRule};
 use crate::replication::{LearnLog, VersionKey};
 use crate::rpc::{
-    Failure, FanOut, Health, Outcome, Peer, Replies, Request, View, compute_encoded_size,
-    compute_transfer_timeout,
+    Failure, FanOut, Health, Outcome, Peer, ProbePeer, Replies, Request, View,
+    compute_encoded_size, compute_transfer_timeout,
 };
 use deltastore_store::BranchRefusal;
 
@@ -36,8 +37,10 @@ const LISTED_CHANGE_COUNT_MAX: usize = 16_384;
 const LISTED_LOCK_BYTES_MAX: usize = 32 << 10;
 /// A submission without progress for this long waits for changes, as it would at another leader.
 const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(3);
-/// How long a suspected leader is awaited: about what it costs to replace one that was only slow.
+/// How long a late leader is awaited: about what it costs to replace one that was only slow. Two round
+/// trips of that pass before it is suspected, but a suspicion lasts at least the minimum.
 const LEADER_GRACE: Duration = Duration::from_millis(400);
+const LEADER_GRACE_MIN: Duration = Duration::from_millis(200);
 const SUBMISSION_COUNT_MAX: u32 = 3;
 const BALLOT_COUNT_MAX: u32 = 3;
 /// Grows with each lost ballot, so that one of two competing leaders finishes its round.
@@ -385,13 +388,33 @@ impl DepotLog {
             })
         };
         for _ in 0..SUBMISSION_COUNT_MAX {
-            let outcome = self.rpc.try_with_grace(candidates.clone(), LEADER_GRACE, submit).await;
+            let round_trip = candidates.first().map(|leader| leader.get_round_trip());
+            let grace = LEADER_GRACE
+                .saturating_sub(2 * round_trip.unwrap_or_default())
+                .max(LEADER_GRACE_MIN);
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.rpc.try_with_grace(candidates.clone(), grace, submit) => outcome,
+                never = self.warn_successor(view, &candidates) => match never {},
+            };
             if let Some(mut decision) = outcome.map_err(Failure::into_read_failure)? {
                 decision.has_other_receiver |= sent_count.load(Ordering::Relaxed) > 1;
                 return Ok(decision);
             }
         }
         Err(Failure::Restarted)
+    }
+
+    /// Has the second candidate probe a suspected leader during its grace. Otherwise that candidate would
+    /// forward the command to the leader, and wait for a suspicion of its own.
+    async fn warn_successor(&self, view: &Arc<View>, candidates: &[Arc<Peer>]) -> Infallible {
+        if let [leader, successor, ..] = candidates
+            && leader.get_health() == Health::Healthy
+        {
+            self.rpc.wait_until_unhealthy(leader, Health::Suspect).await;
+            let _ = self.rpc.call_peer(view, successor, ProbePeer(leader.name.clone())).await;
+        }
+        std::future::pending().await
     }
 
     /// Fails at once if this node cannot have `subject`, such as locks, decided and applied here.

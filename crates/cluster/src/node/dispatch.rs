@@ -37,8 +37,8 @@ use crate::replication::{
 };
 use crate::restore::{RestoreContent, RunRestoreAction};
 use crate::rpc::{
-    Failure, InstallLayout, Outcome, Ping, Request, RequestKind, View, decode_value, encode_value,
-    read_context,
+    Failure, InstallLayout, Outcome, Ping, ProbePeer, Request, RequestKind, View, decode_value,
+    encode_value, read_context,
 };
 use crate::save::{
     AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, ReplicateBatch, StoreBatch,
@@ -128,6 +128,7 @@ define_request_kinds! {
     148 => AnnounceLoss at content_reader,
     165 => SelectMissingLinks at spare_receiver,
     166 => StoreSpares at spare_receiver,
+    167 => ProbePeer at rpc,
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
     52 => MeasureLoad at membership,

@@ -56,6 +56,20 @@ impl Request for Ping {
     }
 }
 
+/// Makes the receiver find out whether a node answers, before a request of the sender depends on that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ProbePeer(pub Name);
+
+impl Request for ProbePeer {
+    type Handler = Rpc;
+    type Reply = ();
+
+    async fn serve(self, rpc: &Arc<Rpc>, view: &Arc<View>) -> Outcome<()> {
+        view.find_peer(&self.0).inspect(|peer| rpc.start_probe(peer));
+        Ok(())
+    }
+}
+
 /// Gives a node an agreed layout that is newer than its own.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InstallLayout(pub Arc<Layout>);

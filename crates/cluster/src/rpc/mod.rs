@@ -8,7 +8,7 @@ mod peer;
 mod request;
 mod view;
 
-pub(crate) use call::{EpochObserver, InstallLayout, Ping, Rpc};
+pub(crate) use call::{EpochObserver, InstallLayout, Ping, ProbePeer, Rpc};
 pub(crate) use encoding::{compute_encoded_size, decode_value, encode_value};
 pub(crate) use failure::{Failure, Outcome};
 pub(crate) use fan_out::{FanOut, Replies, retry_until, run_until};

@@ -109,3 +109,30 @@ fn returning_first_candidate_does_not_lead_while_it_copies_the_log() {
         assert!(slow_count < 50, "slow_count={slow_count}");
     });
 }
+
+#[test]
+fn successor_probes_a_paused_leader_during_the_grace() {
+    let durations_ms = std::cell::RefCell::new(Vec::new());
+    for site_index in 0..3 {
+        check_scenario(&[3, 3, 3], async |world| {
+            let candidates = list_candidates(world);
+            let (leader, site) = (candidates[0].1.clone(), candidates[site_index].0);
+            let node = list_replicas(world, site)[1].name.clone();
+            world.fix_wan_delay_ms(40);
+            sleep_ms(30_000).await;
+            decide_request(world, &node, &create_acquire(1, "ann")).await;
+            sleep_ms(3000).await;
+            let _pause = world.delay_messages(move |message| {
+                message.sender.name == leader || message.receiver.name == leader
+            });
+            let start_time = get_elapsed_time();
+            decide_request(world, &node, &create_acquire(2, "bob")).await;
+            durations_ms.borrow_mut().push((get_elapsed_time() - start_time).as_millis());
+        });
+    }
+    // On the virtual clock. The median ignores the stalls of simulated jobs.
+    let mut durations_ms = durations_ms.take();
+    eprintln!("DBG {durations_ms:?}");
+    durations_ms.sort_unstable();
+    assert!(durations_ms[durations_ms.len() / 2] < 850, "durations_ms={durations_ms:?}");
+}
