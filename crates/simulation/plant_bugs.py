@@ -127,8 +127,8 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
         [
             (
                 "cluster/src/save/rounds.rs",
-                "self.deliver_to_sites(delivery, required_sites).await?",
-                "self.deliver_to_sites(delivery, required_sites).await.unwrap_or_default()",
+                "self.deliver_to_first_site(delivery).await?",
+                "self.deliver_to_first_site(delivery).await.unwrap_or_default()",
             )
         ],
     ),
@@ -324,6 +324,13 @@ ANNOUNCE_ONCE = (
 CONFIRMATION = "store/src/content/confirmation.rs"
 SKIP_INVENTORY = ("cluster/src/repair/inventory.rs", "in [false, true] {", "in [false; 0] {")
 
+SPARES = "cluster/src/disks/spares.rs"
+COUNT_SPARES = (
+    "cluster/src/content/holder.rs",
+    "self.store.access_content((key, hash), |store| store.get_info(key, hash))",
+    "self.store.access_readable((key, hash), |store| store.get_info(key, hash))",
+)
+
 # Each reverted fix has the scenarios that must fail, and its edits.
 REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     "branch-at-one-site": (
@@ -391,6 +398,81 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     "confirmed-depth-unchecked": (
         ["delta_does_not_deepen_a_chain_that_is_full_only_at_its_receiver"],
         [(CONFIRMATION, "!staged.fits_on_base() ||", "")],
+    ),
+    "audits-count-spares": (
+        ["new_owner_stores_the_contents_of_which_it_has_spare_copies"],
+        [COUNT_SPARES],
+    ),
+    "receipt-for-a-spare": (
+        ["save_on_a_spare_copy_survives_a_power_loss_and_a_cut"],
+        [
+            COUNT_SPARES,
+            (
+                "cluster/src/content/holder.rs",
+                "self.store.access_content((key, hash), |store| store.verify(key, hash))",
+                "self.store.access_readable((key, hash), |store| store.verify(key, hash))",
+            ),
+            ("cluster/src/content/fetch.rs", "self.holder.run_promotion(name).await", "()"),
+        ],
+    ),
+    "promotion-without-sync": (
+        ["save_on_a_spare_copy_survives_a_power_loss_and_a_cut"],
+        [
+            (
+                "cluster/src/content/holder.rs",
+                "self.store.get_set().sync_keys(&keys).await?",
+                (
+                    "if keys.iter().all(|&key| self.store.spares.find_key(key).is_none()) "
+                    "{ self.store.get_set().sync_keys(&keys).await? }"
+                ),
+            )
+        ],
+    ),
+    "spare-promoted-unchecked": (
+        ["damaged_spare_copy_is_never_served_or_promoted_and_is_made_again"],
+        [
+            (
+                "store/src/content/link_copy.rs",
+                "self.check_encoding(&entries[0], false)",
+                "self.storage.open_body(&entries[0])",
+            ),
+            (CONFIRMATION, "staged.encoding.verify_checksums()?", "()"),
+            ("store/src/content/staging.rs", "copy.encoding.verify_checksums()?", "()"),
+        ],
+    ),
+    "spare-without-digest": (
+        ["link_that_changes_in_transit_is_not_stored"],
+        [(CONFIRMATION, "compute_hash(blob)?.into()", "ContentHash::default()")],
+    ),
+    "spares-keep-their-space": (
+        ["save_takes_the_space_of_spare_copies"],
+        [(SPARES, "volume.register_derived(Arc::downgrade(&files) as _)", "()")],
+    ),
+    "spares-leave-no-margin": (
+        ["spare_copies_go_when_another_program_fills_the_volume"],
+        [(SPARES, "self.data_disk.volume.read_headroom().unwrap_or(i64::MIN)", "i64::MAX")],
+    ),
+    "spares-exceed-their-budget": (
+        ["budget_keeps_the_most_recently_used_chains"],
+        [(SPARES, "contents.get_content_bytes() > budget", "false")],
+    ),
+    "purge-skips-spares": (
+        ["purge_erases_spare_copies_also_those_of_an_earlier_start"],
+        [("cluster/src/purge/erasure.rs", "self.erase_spares(&contents).await", "()")],
+    ),
+    "start-keeps-spare-files": (
+        ["purge_erases_spare_copies_also_those_of_an_earlier_start"],
+        [("cluster/src/disks/spare_files.rs", "name.starts_with(FILE_PREFIX)", "false")],
+    ),
+    "purged-link-becomes-a-spare": (
+        ["link_that_arrives_after_its_purge_is_not_stored"],
+        [
+            (
+                "cluster/src/content/spare_receiver.rs",
+                "self.purged.contains((link.key, link.confirmation.get_content().hash))",
+                "false",
+            )
+        ],
     ),
     "no-deferred-rebuild": (
         [
