@@ -18,7 +18,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
-    BaseTrial, BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery,
+    BaseTrial, Branch, BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery,
     CommitOptions, DepotPosition, DepotState, Download, FileDifference, FinishDownload,
     IncompleteTree, ListedFile, Listing, LocalBase, Lock, MergeGraph, Result, SaveRequest,
     SavedVersion, Tag, Tree, TreeSelector, Version, VersionReference,
@@ -89,6 +89,7 @@ pub trait Cluster {
     async fn get_tree_files(&self, tree: &Tree, paths: &[FilePath]) -> Result<Vec<ListedFile>>;
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag>;
 
+    async fn list_branches(&self, prefix: &str) -> Result<Vec<Branch>>;
     async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph>;
     async fn find_changes(&self, query: ChangesQuery) -> Result<Vec<ChangeDocument>>;
     async fn compare_directories(

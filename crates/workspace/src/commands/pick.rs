@@ -1,5 +1,6 @@
 //! `undo` and `cherry-pick`: applying a saved change, backward or forward, to the working files.
 
+pub(crate) mod identity;
 mod matching;
 
 use std::collections::HashMap;
@@ -12,8 +13,9 @@ use deltastore_model::{
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{MergeOutcome, merge_into_workspace};
 use crate::commands::observe::{load_constraints, observe_keys};
+use crate::commands::pick::identity::{find_moved_files, is_other_file};
 use crate::commands::pick::matching::{
-    Location, assign_working_files, find_moved_ids, locate_branch_file, locate_own_file,
+    Location, assign_working_files, locate_branch_file, locate_own_file,
 };
 use crate::commands::resolve::merge::merge_heads;
 use crate::commands::save::submit::record_stored_save;
@@ -24,8 +26,10 @@ use crate::plan::merge::sides::{FileSides, SavedFile, pair_files};
 use crate::plan::merge::{MergeOptions, PickPolicy};
 use crate::plan::restore::create_unsynced_error;
 use crate::plan::text::MergedText;
+use crate::plan::tree::TreePath;
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
+use crate::remote::file_roots::FileRoots;
 use crate::remote::map_concurrently;
 use crate::report::PickReport;
 use crate::state::file::{Base, FileValue, has_content, is_conflict};
@@ -239,15 +243,37 @@ pub(crate) async fn locate_files(
     files: &mut Vec<FileSides>,
     start_ids: Option<&HashMap<String, VersionId>>,
 ) -> Result<()> {
-    let is_own = source.prefix == depot.prefix;
-    let moved_keys = find_moved_ids(&workspace.state, if is_own { &[] } else { files })?;
-    let locate_file = async |file: &FileSides| {
-        let id = file.base.as_ref().and_then(|base| base.source.file_id);
-        let location = match id.and_then(|id| moved_keys.get(&id)) {
+    // Where one file replaces another, the workspace may have each of them anywhere.
+    let take_replacement = |FileSides { base, theirs, .. }: &mut FileSides| {
+        let id = base.as_ref()?.source.file_id;
+        theirs.take_if(|theirs| theirs.source.file_id != id && !theirs.source.path.is_shelf_path())
+    };
+    let replacements = Vec::from_iter(files.iter_mut().filter_map(take_replacement));
+    files.extend(
+        replacements
+            .into_iter()
+            .map(|theirs| FileSides { theirs: Some(theirs), ..Default::default() }),
+    );
+    let roots = &FileRoots::new(depot.cluster);
+    let moved_keys = find_moved_files(&workspace.state, [depot, source], roots, files).await?;
+    for (&index, key) in &moved_keys {
+        // A file that the change adds is here already, and keeps its path.
+        if let FileSides { base: None, theirs: Some(theirs), .. } = &mut files[index] {
+            theirs.path = TreePath::new(workspace.state.find_file(key, key)?.path);
+        }
+    }
+    let locate_file = async |(index, file): (usize, &FileSides)| {
+        let is_moved = moved_keys.contains_key(&index);
+        let mut location = match moved_keys.get(&index) {
             Some(key) => observe_keys(workspace, [&**key])?.remove(0).into(),
-            None if is_own => locate_own_file(workspace, depot, file).await?,
+            None if source.prefix == depot.prefix => {
+                locate_own_file(workspace, depot, file).await?
+            }
             None => locate_branch_file(workspace, depot, source, file).await?,
         };
+        if !is_moved && !location.is_unrelated {
+            location.is_unrelated = is_other_file(depot, roots, file, &location.working).await?;
+        }
         let Location { working, .. } = &location;
         check_included(&constraints.included, &working.key, &working.file.path)?;
         check_unpinned(&constraints.prefix, &constraints.pins, [&*working.key].into_iter())?;
@@ -260,7 +286,7 @@ pub(crate) async fn locate_files(
         }
         Ok(location)
     };
-    let locations = map_concurrently(&*files, locate_file).await?;
+    let locations = map_concurrently(files.iter().enumerate(), locate_file).await?;
     assign_working_files(workspace, files, &locations)
 }
 

@@ -16,6 +16,7 @@ use crate::commands::observe::{
     find_unsaved_renames, load_constraints, observe_each, observe_files, observe_keys,
     observe_path, select_related_paths,
 };
+use crate::commands::pick::identity::find_moved_files;
 use crate::commands::restore::spellings::{fetch_parent_paths, list_former_spellings};
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
@@ -33,6 +34,7 @@ use crate::plan::sync::ConflictPolicy;
 use crate::plan::tree::TreePath;
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
+use crate::remote::file_roots::FileRoots;
 use crate::remote::map_concurrently;
 use crate::report::{EditReport, Failure, LockNotices, SyncReport};
 use crate::selection::Selection;
@@ -425,6 +427,22 @@ async fn restore_values(
         Ok(FileSides { base: None, ours, theirs })
     };
     let mut files = map_concurrently(files, prepare_file).await?;
+    // A file that has left the selection comes back also if another has taken its path.
+    let moved_keys =
+        find_moved_files(&workspace.state, [depot; 2], &FileRoots::new(depot.cluster), &files)
+            .await?;
+    let mut moved_keys = BTreeSet::from_iter(moved_keys.values().map(String::as_str));
+    moved_keys.retain(|key| !selection.contains(key));
+    files.iter().flat_map(|file| &file.ours).for_each(|ours| _ = moved_keys.remove(&*ours.key));
+    for moved in
+        observe_keys(workspace, moved_keys)?.into_iter().filter(WorkingFile::is_copy_source)
+    {
+        if !is_forced {
+            moved.check_replaceable(&locks)?;
+            depot.check_stored(&moved.key, &moved.file).await?;
+        }
+        files.push(FileSides { ours: Some(moved), ..FileSides::default() });
+    }
     pair_renamed_files(&mut files);
     let options = MergeOptions { is_replacement: true, ..MergeOptions::default() };
     let MergePlan { plan, unmergeable, .. } =

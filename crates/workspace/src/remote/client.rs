@@ -6,11 +6,11 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::{
-    BaseTrial, BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client,
-    CommitOptions, DeltaCache, DepotPosition, DepotState, Download, FileDifference, FinishDownload,
-    IncompleteTree, ListOptions, ListedFile, Listing, LocalBase, Lock, MergeGraph, Method,
-    Progress, Result, Revision, SaveRequest, SaveSource, SavedVersion, Tag, Tree, TreeSelector,
-    Version, VersionReference,
+    BaseTrial, Branch, BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery,
+    Client, CommitOptions, DeltaCache, DepotPosition, DepotState, Download, FileDifference,
+    FinishDownload, IncompleteTree, ListOptions, ListedFile, Listing, LocalBase, Lock, MergeGraph,
+    Method, Progress, Result, Revision, SaveRequest, SaveSource, SavedVersion, Tag, Tree,
+    TreeSelector, Version, VersionReference,
 };
 use deltastore_delta::FileSource;
 use deltastore_model::api::{
@@ -149,6 +149,10 @@ impl Cluster for Connection<'_> {
 
     async fn get_tag_under(&self, name: &str, prefix: &str) -> Result<Tag> {
         self.client.get_tag_under(name, prefix).await
+    }
+
+    async fn list_branches(&self, prefix: &str) -> Result<Vec<Branch>> {
+        self.client.list_branches(prefix).await
     }
 
     async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph> {

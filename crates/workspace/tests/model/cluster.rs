@@ -593,6 +593,10 @@ impl Cluster for MemoryCluster<'_> {
         Ok(tag)
     }
 
+    async fn list_branches(&self, _: &str) -> Result<Vec<Branch>> {
+        Ok(Vec::new())
+    }
+
     async fn load_merge_graph(&self, _: &[BranchPoint]) -> Result<MergeGraph> {
         unreachable!("the model has no branches")
     }

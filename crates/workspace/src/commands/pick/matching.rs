@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use deltastore_client::Result;
-use deltastore_model::{FileId, VersionId, fold_path};
+use deltastore_model::{VersionId, fold_path};
 
 use crate::commands::merge::merge_versions;
 use crate::commands::observe::{observe_keys, observe_path};
@@ -13,7 +13,6 @@ use crate::plan::history::collect_ancestors;
 use crate::plan::merge::sides::{FileSides, SavedFile, join_files};
 use crate::plan::renames::list_moved_files;
 use crate::remote::depot::Depot;
-use crate::state::State;
 use crate::state::file::{Base, FileValue, has_content};
 use crate::workspace::Workspace;
 
@@ -111,29 +110,6 @@ pub async fn locate_own_file(
     }
 }
 
-/// Returns the key of each file of another branch that the workspace has, once, at another path. A rename
-/// from before the workspace's branch began is in no log of that branch.
-pub fn find_moved_ids(state: &State, files: &[FileSides]) -> Result<HashMap<FileId, String>> {
-    let find_id = |base: Option<Base>| base.filter(|base| base.value.is_some())?.file_id;
-    let mut keys = HashMap::<_, Vec<String>>::new();
-    for base in files.iter().flat_map(|file| &file.base) {
-        let own_id = find_id(state.find_file(base.get_key(), "")?.base);
-        keys.extend(
-            base.source.file_id.filter(|id| own_id != Some(*id)).map(|id| (id, Vec::new())),
-        );
-    }
-    if !keys.is_empty() {
-        for record in state.iterate_records("") {
-            let record = record?;
-            if let Some(keys) = find_id(record.get_base()?.1).and_then(|id| keys.get_mut(&id)) {
-                keys.push(record.get_key().into());
-            }
-        }
-    }
-    keys.retain(|_, keys| keys.len() == 1);
-    Ok(keys.into_iter().map(|(id, mut keys)| (id, keys.remove(0))).collect())
-}
-
 /// Locates `file` of the branch `source`. Either branch may have renamed it since they parted, and one that
 /// was stored as copies has file ids of its own.
 pub async fn locate_branch_file(
@@ -224,6 +200,11 @@ pub fn assign_working_files(
         };
         file.ours = working.filter(|w| w.local.is_some() && claimed_keys.insert(w.key.clone()));
     }
+    let find_replaced_key = |FileSides { base, ours, .. }: &FileSides| {
+        Some(ours.as_ref()?.key.clone())
+            .filter(|key| base.as_ref().is_some_and(|b| b.get_key() == key))
+    };
+    let replaced_keys = HashSet::<_>::from_iter(files.iter().filter_map(find_replaced_key));
     let mut omitted = Vec::new();
     for (index, file) in files.iter_mut().enumerate().filter(|(_, file)| file.ours.is_none()) {
         let Location { working: saved, is_unrelated } = &locations[index];
@@ -237,14 +218,15 @@ pub fn assign_working_files(
             file.ours = Some(destination);
         } else if file.base.is_some() && !is_unrelated && saved.has_unsaved_work() {
             return Err(saved.create_unsaved_error());
-        } else if file.is_renamed() && is_claimed {
-            // The workspace lacks the file that the change moves over one of its own.
-            file.base = None;
+        } else if file.is_renamed() && replaced_keys.contains(&destination.key) {
+            // The workspace lacks the file that the change moves over one of its own. If it may have
+            // deleted that file, the change conflicts.
+            file.base.take_if(|_| saved.file.base.is_none());
         } else if base_value == their_value && !is_unrelated {
             omitted.push(index);
         }
     }
     omitted.into_iter().for_each(|index| files[index] = FileSides::default());
-    join_files(files, |saved| Some(saved.get_key().to_owned()));
+    join_files(files, |saved| replaced_keys.get(saved.get_key()));
     Ok(())
 }
