@@ -1,5 +1,6 @@
 //! The commands for single files.
 
+mod blame;
 mod check;
 mod get;
 mod graph;
@@ -26,6 +27,8 @@ pub enum FileCommand {
         #[arg(short = 'n', long)]
         limit: Option<std::num::NonZeroUsize>,
     },
+    /// Show the change that introduced each line of a text, across renames and branches
+    Blame(blame::BlameArguments),
     /// List files and their heads
     Ls(query::ListArguments),
     /// Show how each site stores the versions of a file
@@ -43,6 +46,7 @@ pub fn run_command(command: FileCommand, context: &Context) -> anyhow::Result<Ex
             FileCommand::Log { path, limit } => {
                 query::print_log(&path, limit.map(usize::from), context).await
             }
+            FileCommand::Blame(arguments) => blame::print_blame(arguments, context).await,
             FileCommand::Ls(arguments) => query::print_listing(arguments, context).await,
             FileCommand::Inspect { path } => check::inspect_file(&path, context).await,
             FileCommand::Verify { prefix } => {

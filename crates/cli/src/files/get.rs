@@ -6,8 +6,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context as _;
-use deltastore_client::{Client, Download, LocalBase, VersionReference, create_idempotency_key};
-use deltastore_model::{ContentHash, ErrorCode, FilePath};
+use deltastore_client::{
+    ChangeSelector, Client, Download, Error, LocalBase, Tree, Version, VersionReference,
+    create_idempotency_key,
+};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, has_conflict};
 use same_file::Handle;
 
 use crate::context::Context;
@@ -18,11 +21,41 @@ use crate::workspace::store_paths::locate_file;
 const TERMINAL_BYTES_MAX: u64 = 4 << 20;
 
 #[derive(clap::Args)]
-pub struct GetArguments {
-    path: String,
+pub struct VersionArguments {
     /// An id or a unique prefix; by default the only head
     #[arg(long, value_name = "ID")]
     version: Option<String>,
+    /// Use the version that the file had at this change number or id
+    #[arg(long, value_name = "N", conflicts_with = "version")]
+    change: Option<ChangeSelector>,
+}
+
+impl VersionArguments {
+    pub async fn find_version(&self, client: &Client, path: &FilePath) -> anyhow::Result<Version> {
+        let change = match (&self.version, self.change.clone()) {
+            (Some(id), _) => return Ok(client.resolve_version(path, id).await?),
+            (None, None) => return Ok(client.get_only_head(path).await?),
+            (None, Some(change)) => change,
+        };
+        let number = client.get_position(path.as_str(), change).await?.number;
+        let tree = Tree::at_number(path.as_str(), number);
+        let mut heads =
+            client.get_tree_files(&tree, std::slice::from_ref(path)).await?.remove(0).heads;
+        if has_conflict(heads.iter().map(|head| (head.hash, &head.attributes))) {
+            let message =
+                format!("path={path:?} has unmerged heads at change={number}; use --version");
+            return Err(Error::MultipleHeads { message, heads }.into());
+        }
+        let message = format!("path={path:?} does not exist at change={number}");
+        Ok(heads.pop().ok_or_else(|| ErrorCode::NotFound.with_message(message))?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct GetArguments {
+    path: String,
+    #[command(flatten)]
+    selection: VersionArguments,
     /// The file to create or replace; by default stdout
     #[arg(short, long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -162,10 +195,7 @@ pub async fn get_file(arguments: GetArguments, context: &Context) -> anyhow::Res
     }
     let client = context.create_client()?;
     let path = locate_file(&arguments.path, &client).await?;
-    let version = match &arguments.version {
-        Some(id) => client.resolve_version(&path, id).await?,
-        None => client.get_only_head(&path).await?,
-    };
+    let version = arguments.selection.find_version(&client, &path).await?;
     let reference = VersionReference::from_version(&version).ok_or_else(|| {
         ErrorCode::NotFound.with_message(format!(
             "version={} of path={path:?} is a deletion; `deltastore log` lists earlier versions",

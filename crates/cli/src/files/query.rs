@@ -68,7 +68,7 @@ pub async fn print_log(
 
 /// Returns the numbers that one page of changes for each path of `versions` has at this site. It
 /// waits for no number and no other site, and a failure only leaves numbers out.
-async fn find_numbers(client: &Client, versions: &[Version]) -> HashMap<ChangeId, u64> {
+pub async fn find_numbers(client: &Client, versions: &[Version]) -> HashMap<ChangeId, u64> {
     let paths: HashSet<&str> = versions.iter().map(|version| version.path.as_str()).collect();
     let list_changes = async |path: &str| {
         let query = ChangesQuery {

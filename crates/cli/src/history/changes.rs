@@ -1,21 +1,24 @@
 //! `changes` and `show`.
 
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use clap::Args;
 use deltastore_client::{
     BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client, Error,
-    normalize_prefix,
+    FileDifference, normalize_prefix,
 };
-use deltastore_model::ErrorCode;
 use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, TreeVersion};
+use deltastore_model::{ErrorCode, FilePath, Origin};
+use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 use serde_json::json;
 
+use super::diff::{CONCURRENT_PATCH_COUNT, create_patch};
 use super::select_prefix;
 use crate::context::Context;
-use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, print_warning, write_line};
+use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, print_warning, write_line, write_lines};
 use crate::workspace::parse_time;
 use crate::workspace::store_paths::{PathScope, check_path, locate_path};
 
@@ -56,6 +59,9 @@ pub struct ShowArguments {
     /// Show this file or directory [default: the workspace's whole depot]
     #[arg(long)]
     prefix: Option<String>,
+    /// Also show the changed lines of text files, from each one's first parent or its old path
+    #[arg(long, short)]
+    patch: bool,
 }
 
 fn write_change(text: &mut String, change: &ChangeDocument) {
@@ -265,15 +271,55 @@ async fn fetch_change(client: &Client, arguments: ShowArguments) -> anyhow::Resu
     Ok(details)
 }
 
+/// Returns the patches of those versions of `details` that change a text, by path.
+async fn create_patches(
+    client: &Client,
+    details: &ChangeDetails,
+) -> anyhow::Result<BTreeMap<String, String>> {
+    let describe_version = async |version: &TreeVersion| {
+        let to = client.get_version(&version.path, version.id).await?;
+        let source = to.copied_from.as_ref().filter(|_| to.origin == Some(Origin::Rename));
+        let from = match (source, to.parents.first()) {
+            (Some(source), _) => {
+                vec![client.get_version(&FilePath::parse(&source.path)?, source.id).await?]
+            }
+            (None, Some(&id)) => vec![client.get_version(&to.path, id).await?],
+            (None, None) => Vec::new(),
+        };
+        if from.first().and_then(|from| from.hash) == to.hash {
+            return anyhow::Ok(None);
+        }
+        let file = FileDifference { path: to.path.clone(), from, to: vec![to] };
+        Ok(create_patch(client, &file).await?.map(|patch| (file.path.to_string(), patch)))
+    };
+    let patches =
+        stream::iter(&details.versions).map(describe_version).buffered(CONCURRENT_PATCH_COUNT);
+    Ok(patches.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
 pub fn run_show(arguments: ShowArguments, context: &Context) -> anyhow::Result<()> {
     let client = context.create_client()?;
+    #[derive(serde::Serialize)]
+    struct ShownChange<'a> {
+        #[serde(flatten)]
+        details: &'a ChangeDetails,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        patches: Option<&'a BTreeMap<String, String>>,
+    }
+    let has_patches = arguments.patch;
     let details = context.block_on(fetch_change(&client, arguments))?;
-    context.print(&details, |text| {
+    let patches =
+        has_patches.then(|| context.block_on(create_patches(&client, &details))).transpose()?;
+    context.print(&ShownChange { details: &details, patches: patches.as_ref() }, |text| {
         write_change(text, &details.change);
         for line in details.change.message.lines().skip(1) {
             write_line(text, &format!("    {line}"));
         }
-        details.versions.iter().for_each(|version| write_version(text, version));
+        for version in &details.versions {
+            write_version(text, version);
+            let patch = patches.as_ref().and_then(|patches| patches.get(version.path.as_str()));
+            write_lines(text, patch.map_or("", String::as_str));
+        }
         if details.is_partial {
             write_line(text, "The change has more files, which your token may not read.");
         }

@@ -22,7 +22,7 @@ use crate::workspace::store_paths::{PathScope, check_path};
 
 /// Marks a tag whose name looks like a change number or id.
 const TAG_MARKER: &str = "tag:";
-const CONCURRENT_PATCH_COUNT: usize = 8;
+pub const CONCURRENT_PATCH_COUNT: usize = 8;
 
 #[derive(Args)]
 pub struct DiffArguments {
