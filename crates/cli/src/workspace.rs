@@ -53,6 +53,7 @@ pub fn run_command(command: Command, context: &Context) -> anyhow::Result<ExitSt
         Command::Init { prefix, templates } => run_init(&prefix, &templates, context),
         Command::Locks { prefix } => locks::list_locks(prefix, context),
         Command::Clone(arguments) => run_clone(arguments, context),
+        Command::Switch { prefix } => run_switch(&prefix, context),
         Command::Status { paths, remote, ignored } => run_status(&paths, remote, ignored, context),
         Command::Unlock { paths, force } => locks::run_unlock(&paths, force, context),
         Command::Inner(command) => run_inner(Session::open(context)?, command),
@@ -117,6 +118,14 @@ fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<Exi
     }
     let (report, policy) = result?;
     Printer::new(context, "").print_sync(&report, policy)
+}
+
+fn run_switch(prefix: &str, context: &Context) -> anyhow::Result<ExitStatus> {
+    let mut session = Session::open_with(context, Workspace::open_for_switch)?;
+    let report = session.run_online("switch", async |workspace, depot| {
+        commands::switch_branch(workspace, depot, prefix).await
+    })?;
+    session.printer.print_sync(&report, Default::default())
 }
 
 fn confirm_renames(pairs: &[(&str, &str)]) -> bool {

@@ -22,9 +22,10 @@ impl Prefix {
         &self.0
     }
 
-    /// Returns the server path of the spelling `path`.
+    /// Returns the server path of the spelling `path`. One that starts with `/` is a server path
+    /// already, as that of a version from before a `switch`.
     pub fn get_server_path(&self, path: &str) -> Result<FilePath> {
-        Ok(FilePath::parse(&[&self.0, path].concat())?)
+        Ok(FilePath::parse(path.strip_prefix('/').unwrap_or(&[&self.0, path].concat()))?)
     }
 
     /// Returns a server path with the identity of `key`.

@@ -15,6 +15,7 @@ pub(crate) mod records;
 pub(crate) mod replacements;
 pub(crate) mod sentinels;
 pub(crate) mod setting;
+pub(crate) mod switch;
 pub(crate) mod table;
 
 use std::path::Path;

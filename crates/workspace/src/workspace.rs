@@ -14,6 +14,7 @@ use crate::commands::lock_holder::{
 };
 use crate::commands::observe::find_unmatched_paths;
 use crate::names::{LOST_AND_FOUND, STATE_DIRECTORY, check_name};
+use crate::paths::quote_argument;
 use crate::prefix::Prefix;
 use crate::remote::Cluster;
 use crate::remote::client::{Connection, Remote};
@@ -158,6 +159,23 @@ impl Workspace {
     /// Opens the workspace that contains `directory`, and completes the bookkeeping of a command
     /// that was interrupted.
     pub fn open(directory: &Path) -> Result<Self> {
+        Self::open_for_switch(directory)?.check_unswitched()
+    }
+
+    fn check_unswitched(self) -> Result<Self> {
+        let Some(prefix) = self.state.get_setting(setting::PENDING_SWITCH)? else {
+            return Ok(self);
+        };
+        let [new, old] =
+            [&prefix, self.get_prefix()].map(|p| quote_argument(p.trim_end_matches('/')));
+        Err(Error::NeedsDecision(format!(
+            "a switch has not ended; unless it is still running, run `deltastore switch {new}` to \
+             complete it, or `deltastore switch {old}` to go back"
+        )))
+    }
+
+    /// Like `open`, also if a `switch` was interrupted.
+    pub fn open_for_switch(directory: &Path) -> Result<Self> {
         let root = locate_root(directory)?;
         Self::open_root(&root, Some(acquire_lock(&root)?))
     }
@@ -170,7 +188,7 @@ impl Workspace {
             Err(Error::Io { source, .. }) if is_write_denied(&source) => None,
             result => result?,
         };
-        Self::open_root(&root, lock)
+        Self::open_root(&root, lock)?.check_unswitched()
     }
 
     fn open_root(root: &Path, lock: Option<File>) -> Result<Self> {

@@ -6,6 +6,7 @@ import random
 import subprocess
 from collections import Counter
 from dataclasses import dataclass, field, replace
+from itertools import combinations
 from pathlib import Path
 
 from branches.oracle import File, Oracle, Tree, are_colliding, has_collision
@@ -67,7 +68,7 @@ class History:
             check=False,
         )
         error = result.stderr.decode().strip()
-        self.log.append(f"{branch.root.name}: {' '.join(arguments)} -> {result.returncode} {error}")
+        self.log.append(f"{branch.prefix}: {' '.join(arguments)} -> {result.returncode} {error}")
         assert str(result.returncode) in statuses, result.stdout.decode()
         return result.returncode, json.loads(result.stdout)
 
@@ -87,8 +88,8 @@ class History:
             tree[name] = file
         return tree
 
-    def save_tree(self, branch: Branch, merged_ids: list[str]) -> None:
-        _, report = self.run_command(branch, "save", "-m", "step")
+    def save_tree(self, branch: Branch, merged_ids: list[str], *options: str) -> None:
+        _, report = self.run_command(branch, "save", "-m", "step", *options)
         if not report["changes"] and not merged_ids:
             return
         _, reply = self.run_command(branch, "changes", "-n", "1")
@@ -96,7 +97,7 @@ class History:
         parents = [commit.id for commit in branch.commits[-1:]] + merged_ids
         commit_id = self.oracle.create_commit(tree, parents)
         branch.commits.append(Commit(commit_id, number, tree, bool(merged_ids)))
-        self.log.append(f"  {branch.root.name}@{number} = {describe_tree(tree)}")
+        self.log.append(f"  {branch.prefix}@{number} = {describe_tree(tree)}")
 
     def choose_free_path(self, tree: Tree, excluded: set[str]) -> str | None:
         free = [p for p in PATHS if not any(are_colliding(p, f.path) for f in tree.values())]
@@ -133,7 +134,8 @@ class History:
             elif kind == "r" and (path := self.choose_free_path(tree, set())):
                 self.run_command(branch, "mv", file.path, path)
                 tree[name] = replace(file, path=path)
-        self.save_tree(branch, [])
+        # An edit may replace the very line that the last command has changed.
+        self.save_tree(branch, [], "--trust-parents")
 
     def run_branch(self, source: Branch) -> None:
         name = self.create_name("b")
@@ -160,15 +162,22 @@ class History:
             assert expected is None, f"{command} failed to give {describe_tree(expected)}"
 
     def predict_pick(self, ours: Commit, base: Commit, theirs: Commit) -> Tree | None:
-        """Unlike git's, a pick moves or deletes a file whatever it is called, and does not rename
-        a deleted one."""
+        """Unlike git's, a pick moves or deletes a file whatever it is called, does not rename a
+        deleted one, and leaves an added one where it is already."""
         base_tree, their_tree = dict(base.tree), dict(theirs.tree)
+        shared = ((n, f.path) for n, f in base.tree.items() if n in ours.tree)
+        vacated_paths = {path for name, path in shared if ours.tree[name].path == path}
         for name, file in base.tree.items():
             own, other = ours.tree.get(name), theirs.tree.get(name)
             if own and (not other or other.path != file.path):
                 base_tree[name] = replace(file, path=own.path)
+            elif other and not own and other.path in vacated_paths - {file.path}:
+                # It replaces a file of ours, or conflicts if we have had a file at its old path.
+                del base_tree[name]
             elif other and not own:
                 their_tree[name] = replace(other, path=file.path)
+        for name in theirs.tree.keys() & ours.tree.keys() - base.tree.keys():
+            their_tree[name] = replace(theirs.tree[name], path=ours.tree[name].path)
         base_id, their_id = (self.oracle.create_commit(t, []) for t in (base_tree, their_tree))
         return self.oracle.merge_commits(ours.id, their_id, base_id)
 
@@ -185,7 +194,14 @@ class History:
         else:
             command, sides = ["cherry-pick", source.prefix], (before, after)
         status, _ = self.run_command(branch, *command, str(after.number), statuses="03")
-        self.check_tree(branch, command[0], status, self.predict_pick(branch.commits[-1], *sides))
+        expected, own = self.predict_pick(branch.commits[-1], *sides), branch.get_tree()
+        # A file that has the path of an absent one of the change may be that file, added independently.
+        absent = (f for n, f in sides[0].tree.items() if n not in own and f != sides[1].tree.get(n))
+        used_paths = {file.path for commit in branch.commits for file in commit.tree.values()}
+        if status and expected and {file.path for file in absent} & used_paths:
+            self.outcomes["refusals at a reused path"] += 1
+        else:
+            self.check_tree(branch, command[0], status, expected)
         if status == 0:
             self.save_tree(branch, [])
         else:
@@ -201,6 +217,10 @@ class History:
             elif own and (directory == "." or own.path.startswith("e/")):
                 del expected[name]
                 # A file that was moved into the directory stays there, unless its path is needed.
+                if former and any(
+                    name not in c.tree for c in branch.commits if c.number > commit.number
+                ):
+                    return  # One that was deleted in between may count as added.
                 if former and all(file.path != own.path for file in commit.tree.values()):
                     expected[name] = replace(former, path=own.path)
         if expected != branch.get_tree() and not has_collision(expected):
@@ -230,8 +250,14 @@ class History:
         status, report = self.run_command(branch, "merge", source.prefix, statuses=str(preview[0]))
         assert report["conflicts"] == preview[1]["conflicts"]
         self.log.append(f"  {report['conflicts']}")
-        self.check_tree(branch, "merge", status, expected)
-        self.outcomes["several bases"] += self.oracle.count_bases(ours.id, theirs.id) > 1
+        bases = self.oracle.list_bases(ours.id, theirs.id)
+        self.outcomes["several bases"] += len(bases) > 1
+        # Where the bases conflict, git takes one side's path or binary file, and we ask again.
+        pairs = combinations(bases, 2)
+        if status and expected and any(not self.oracle.merge_commits(*pair) for pair in pairs):
+            self.outcomes["refusals after conflicting bases"] += 1
+        else:
+            self.check_tree(branch, "merge", status, expected)
         if report["is_up_to_date"]:
             return []
         self.resolve_conflicts(branch, report)
@@ -244,6 +270,15 @@ class History:
         for destination, merged_ids in merges:
             self.save_tree(destination, merged_ids)
 
+    def run_switch(self, branch: Branch) -> None:
+        """Exchange the workspaces of two branches, so that later steps run in switched ones."""
+        other = self.random.choice(self.branches)
+        branch.root, other.root = other.root, branch.root
+        for switched in (branch, other):
+            self.run_command(switched, "switch", switched.prefix)
+            self.check_tree(switched, "switch", 0, switched.get_tree())
+            assert self.run_command(switched, "status")[1]["files"] == []
+
     def run_steps(self, step_count: int, weights: dict[str, int]) -> None:
         for step in self.random.choices(list(weights), list(weights.values()), k=step_count):
             branch = self.random.choice(self.branches)
@@ -254,6 +289,8 @@ class History:
                 self.run_pick(branch, branch)
             elif step == "restore":
                 self.run_restore(branch)
+            elif step == "switch":
+                self.run_switch(branch)
             elif step == "branch" or not others:
                 if len(self.branches) < BRANCH_COUNT_MAX:
                     self.run_branch(branch)

@@ -78,5 +78,5 @@ class Oracle:
     def list_unmerged_commits(self, source: str, destination: str) -> set[str]:
         return set(self.run_git("rev-list", source, f"^{destination}").decode().split())
 
-    def count_bases(self, left: str, right: str) -> int:
-        return len(self.run_git("merge-base", "--all", left, right).split())
+    def list_bases(self, left: str, right: str) -> list[str]:
+        return self.run_git("merge-base", "--all", left, right).decode().split()

@@ -24,6 +24,11 @@ pub enum Command {
     },
     /// Create a workspace and fetch the files under PREFIX
     Clone(CloneArguments),
+    /// Make this workspace track another branch, rewriting only the files that differ
+    Switch {
+        /// The prefix of that branch, such as game/release-1
+        prefix: String,
+    },
     /// Show unsaved changes, open files and conflicts, without using the network
     Status {
         paths: Vec<PathBuf>,

@@ -45,7 +45,7 @@ impl<'a> Session<'a> {
         Self::open_with(context, Workspace::open_for_reading)
     }
 
-    fn open_with(
+    pub fn open_with(
         context: &'a Context,
         open: fn(&Path) -> deltastore_client::Result<Workspace>,
     ) -> anyhow::Result<Self> {

@@ -3,6 +3,7 @@
 mod inherited;
 mod merges;
 mod reused_paths;
+mod switches;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;

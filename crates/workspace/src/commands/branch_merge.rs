@@ -200,8 +200,13 @@ pub async fn merge_branch(
         destination: depot.prefix.as_str().into(),
         destination_number: Some(own_position.number),
     };
-    let mut merge =
-        PendingMerge { request, is_written: false, files: [].into(), conflicts: Vec::new() };
+    let mut merge = PendingMerge {
+        request,
+        is_written: false,
+        has_decisions: false,
+        files: [].into(),
+        conflicts: Vec::new(),
+    };
     if !has_source_changes && !has_own_changes(depot, &graph, points).await? {
         let summary = summarize_merge(&merge);
         return Ok(MergeReport { summary, is_up_to_date: true, edit: EditReport::default() });
@@ -231,6 +236,16 @@ pub async fn merge_branch(
                 MergedPath { path: target.path.clone(), value: *value, is_reverted: false },
             )
         }));
+        // A change of case is no write of the plan.
+        let respelled = plan.respelled_paths.iter().map(|path| fold_path(path)).collect();
+        for (key, file) in workspace.state.list_files(&respelled, |summary| summary.is_tracked)? {
+            let value = file.get_base_value();
+            merge.files.entry(key).or_insert(MergedPath {
+                path: file.path,
+                value,
+                is_reverted: false,
+            });
+        }
         plan.update.put_setting(setting::PENDING_MERGE, &merge);
         let edit = execute_merge(workspace, depot, plan, added_paths).await?;
         finish_writes(workspace, &mut merge, &edit)?;

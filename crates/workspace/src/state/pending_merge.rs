@@ -34,8 +34,10 @@ pub struct OpenConflict {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PendingMerge {
     pub request: MergeRequest,
-    /// False from before the first write until after the last.
+    /// False from before the first write until after the last, and during an abort.
     pub is_written: bool,
+    /// Whether `resolve` has decided something, which merging again would undo.
+    pub has_decisions: bool,
     /// By key.
     pub files: BTreeMap<String, MergedPath>,
     pub conflicts: Vec<OpenConflict>,
@@ -57,7 +59,7 @@ impl State {
             }
             is_changed = true;
         }
-        if is_changed && merge.files.values().all(|file| file.is_reverted) {
+        if merge.is_written && is_changed && merge.files.values().all(|file| file.is_reverted) {
             update.remove_setting(setting::PENDING_MERGE);
         } else if is_changed {
             update.put_setting(setting::PENDING_MERGE, &merge);

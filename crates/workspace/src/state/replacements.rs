@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::file::{Base, FileState};
 use crate::state::records::FIRST_RESERVED_BYTE;
+use crate::state::table::{Record, get_prefix_range};
 use crate::state::{State, Update, encode_value};
 
 /// A save may download each of them, as a delta.
@@ -72,6 +73,16 @@ fn get_record_key(key: &str) -> Vec<u8> {
 }
 
 impl State {
+    /// Returns all stored records, with the keys of their files.
+    pub fn list_replacements(&self) -> Result<Vec<(String, Replacement)>> {
+        let prefix = get_record_key("");
+        let decode_record = |record: Result<Record>| {
+            let (key, value) = record?;
+            Ok((String::from_utf8_lossy(&key[prefix.len()..]).into(), self.decode_value(&value)?))
+        };
+        self.read_range(get_prefix_range(&prefix)).map(decode_record).collect()
+    }
+
     /// Returns the record of the file `key`, which has the state `file`.
     pub fn get_replacement(&self, key: &str, file: &FileState) -> Result<Replacement> {
         if let Some((_, bytes)) = self.read_record(&get_record_key(key))? {

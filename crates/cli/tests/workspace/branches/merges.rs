@@ -7,9 +7,9 @@ use serde_json::Value;
 use crate::common::DevCluster;
 use crate::user::{User, list_fields, start_pair};
 
-const TEXT: &str = "1\n2\n3\n4\n5\n";
+pub const TEXT: &str = "1\n2\n3\n4\n5\n";
 
-fn clone_branch(cluster: &DevCluster, prefix: &str) -> User {
+pub fn clone_branch(cluster: &DevCluster, prefix: &str) -> User {
     let user = User::new(cluster, "a");
     user.run_json(&["clone", prefix, "."], 0);
     user
@@ -238,4 +238,25 @@ fn a_branch_that_was_copied_from_a_tag_merges_from_that_tree() {
         ["text", "other"].map(|path| copy.read_text(path)),
         ["in the copy", "after the tag"]
     );
+}
+
+#[test]
+fn blame_show_and_get_follow_a_file_through_a_branch_and_a_rename() {
+    let (_cluster, main, dash) = start_branches();
+    dash.save_file("text", TEXT.replace('2', "two"), 0);
+    dash.run_json(&["mv", "text", "moved"], 0);
+    dash.save_file("moved", TEXT.replace('2', "two") + "last", 0);
+    let list_numbers = |arguments: &[&str]| {
+        let lines = main.run_json(&[&["blame"], arguments].concat(), 0)["lines"].take();
+        Vec::from_iter(
+            lines.as_array().unwrap().iter().map(|line| line["number"].as_u64().unwrap()),
+        )
+    };
+    let patches = dash.run_json(&["show", "4", "-p"], 0)["patches"].take();
+    assert!(patches["game/dash/moved"].as_str().unwrap().contains(" 5\n+last"), "{patches}");
+    assert_eq!(list_numbers(&["game/dash/moved"]), [1, 3, 1, 1, 1, 4]);
+    assert_eq!(list_numbers(&["game/dash/text", "--change", "3"]), [1, 3, 1, 1, 1]);
+    main.run_text(&["blame", "art/image"], 1);
+    assert_eq!(dash.run_text(&["get", "game/dash/text", "--change", "2"], 0), TEXT);
+    assert!(dash.run_text(&["get", "moved", "--change", "3"], 1).contains("does not exist"));
 }

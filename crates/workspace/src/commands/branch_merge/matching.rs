@@ -22,6 +22,13 @@ use crate::remote::map_concurrently;
 /// One file in the base, in ours and in theirs.
 pub type Triple = [Option<SavedFile>; 3];
 
+/// Returns whether `files` are similar, or `None` unless both are text.
+async fn compare_texts(depot: &Depot<'_>, files: [&SavedFile; 2]) -> Result<Option<bool>> {
+    let (left, right) =
+        futures::try_join!(read_saved_text(depot, files[0]), read_saved_text(depot, files[1]))?;
+    Ok(left.zip(right).map(|(left, right)| are_similar_texts(&left, &right)))
+}
+
 /// The files of two trees that are known to be the same.
 struct Pairs<'a> {
     files: [&'a [SavedFile]; 2],
@@ -100,14 +107,9 @@ impl<'a> Pairs<'a> {
             } else if other.is_some_and(|other| other.to_entry() == base.to_entry()) {
                 false
             } else {
-                match futures::try_join!(
-                    read_saved_text(depot, base),
-                    read_saved_text(depot, side)
-                )? {
-                    (Some(base), Some(side)) => are_similar_texts(&base, &side),
-                    // A rename would move any file without a conflict.
-                    _ => other.is_none_or(|other| other.get_key() == base.get_key()),
-                }
+                // A rename would move any binary file without a conflict.
+                let has_same_path = other.is_none_or(|other| other.get_key() == base.get_key());
+                compare_texts(depot, [base, side]).await?.unwrap_or(has_same_path)
             };
             Ok(is_edit.then_some((index, partner)))
         };
@@ -128,7 +130,13 @@ impl<'a> Pairs<'a> {
             file.heads.last().filter(|head| head.deleted).map(|head| (index, Some(head.file_id)))
         });
         let added = self.list_unpaired(1).map(|(index, file)| (index, file.source.file_id));
-        self.add_pairs(pair_unique(deleted, added));
+        let confirm_pair = async |(index, partner): (usize, usize)| {
+            // That file may have only reused the path.
+            let is_similar = compare_texts(depot, [&self.files[0][index], &self.files[1][partner]]);
+            Ok((is_similar.await? == Some(true)).then_some((index, partner)))
+        };
+        let pairs = map_concurrently(pair_unique(deleted, added), confirm_pair).await?;
+        self.add_pairs(pairs.into_iter().flatten().collect());
         self.add_pairs(self.find_pairs(|file| Some(file.value.content).filter(|c| c.size > 0)));
         Ok(())
     }

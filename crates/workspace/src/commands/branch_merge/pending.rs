@@ -71,16 +71,6 @@ pub fn finish_writes(
     merge: &mut PendingMerge,
     edit: &EditReport,
 ) -> Result<()> {
-    // A change of case is no write of the plan.
-    for path in edit.files.iter().map(|file| &file.path) {
-        let key = fold_path(path);
-        let value = workspace.state.find_file(&key, path)?.get_base_value();
-        merge.files.entry(key).or_insert(MergedPath {
-            path: path.clone(),
-            value,
-            is_reverted: false,
-        });
-    }
     for path in edit.failures.iter().map(|failure| &failure.path) {
         let failed = MergedPath { path: path.clone(), value: None, is_reverted: true };
         merge.files.entry(fold_path(path)).or_insert(failed).is_reverted = true;
@@ -100,10 +90,10 @@ pub async fn abort_merge(workspace: &mut Workspace, depot: &Depot<'_>) -> Result
         return Err(Error::Workspace("this workspace has no unsaved merge".into()));
     };
     // No save records a merge whose reversal was interrupted.
-    merge.is_written = false;
+    (merge.is_written, merge.has_decisions) = (false, false);
     workspace.state.commit_merge(Some(&merge))?;
     let mut files = observe_merged_files(workspace, &merge)?;
-    files.retain(|working| working.file.is_tracked() && working.has_unsaved_work());
+    files.retain(|working| working.file.is_tracked());
     let mut report = SyncReport::default();
     if !files.is_empty() {
         let selection = files.into_iter().map(|working| working.key).collect();
@@ -116,7 +106,7 @@ pub async fn abort_merge(workspace: &mut Workspace, depot: &Depot<'_>) -> Result
 }
 
 /// Makes room for a merge of `source`. A pending one of it that was interrupted or partly reverted is
-/// aborted, unless that would lose an edit.
+/// aborted, unless that would lose an edit or a decision.
 pub async fn restart_merge(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -131,6 +121,12 @@ pub async fn restart_merge(
     let is_edited = results().any(|(working, file)| {
         working.get_value() != file.value && working.has_unsaved_work() && working.local.is_some()
     });
+    let conflicting_keys =
+        merge.conflicts.iter().filter_map(|conflict| conflict.our_key.as_deref());
+    let conflicting =
+        observe_keys(workspace, conflicting_keys.filter(|key| !merge.files.contains_key(*key)))?;
+    let is_edited =
+        is_edited || merge.has_decisions || conflicting.iter().any(WorkingFile::has_unsaved_work);
     let is_repeated = fold_path(&merge.request.source) == fold_path(source.as_str());
     if is_repeated
         && !(is_intact || is_edited || is_dry_run)
@@ -208,6 +204,7 @@ pub async fn resolve_merged_files(
         merge.files.remove(&working.key);
     }
     conflicts.retain(|_| side.is_some());
+    merge.has_decisions = true;
     let files = conflicts.into_iter().map(|conflict| create_sides(workspace, conflict, policy));
     let options =
         MergeOptions { policy, is_replacement: policy == PickPolicy::Keep, ..Default::default() };
@@ -307,8 +304,8 @@ pub async fn check_pending_merge(
             || workspace.state.find_file(key, key)?.get_base_value() == file.value;
         if file.is_reverted || !is_saved {
             let message = format!(
-                "The save would lack the merge's result for it. Run {command} to merge it again, or \
-                 `deltastore resolve PATH` to leave that out for good."
+                "The save would lack the merge's result for it. Run `deltastore resolve PATH` to leave \
+                 that out for good, or start again with `deltastore merge --abort` and {command}."
             );
             report.add_refusal(&file.path, &message);
         }

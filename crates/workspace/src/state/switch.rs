@@ -1,0 +1,179 @@
+//! Replacing the state with one of another branch.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use deltastore_client::Result;
+use deltastore_model::fold_path;
+use rayon::prelude::*;
+
+use crate::prefix::Prefix;
+use crate::selection::Selection;
+use crate::state::checkpoint::{Checkpoint, Deviation};
+use crate::state::file::{Base, FileState, FileValue};
+use crate::state::numbering::Numbering;
+use crate::state::records::FileRecord;
+use crate::state::sentinels::Sentinel;
+use crate::state::{State, Update, encode_file, setting};
+
+const CHUNK_FILE_COUNT: usize = 2048;
+
+/// The settings that describe the directory on disk, and so hold in any branch.
+const KEPT_SETTINGS: [&str; 7] = [
+    setting::ROOT.key,
+    setting::WORKSPACE_ID.key,
+    setting::LOCK_HOLDER.key,
+    setting::ALIASES.key,
+    setting::OBSOLETE_DIRECTORIES.key,
+    setting::INCLUDED.key,
+    setting::HAS_MERGED.key,
+];
+
+/// A file of the new branch.
+pub struct BranchFile {
+    pub key: String,
+    pub path: String,
+    /// `None` if the switch gives it no version.
+    pub base: Option<Base>,
+    /// Whether `base` does not tell all about its heads.
+    pub needs_sync: bool,
+}
+
+impl BranchFile {
+    pub fn get_value(&self) -> Option<FileValue> {
+        self.base?.value
+    }
+}
+
+impl State {
+    /// Returns in key order what `visit` makes of each key of the state or of the sorted `files`, given what
+    /// both have of it. It runs on all cores.
+    pub fn join_files<T: Send>(
+        &self,
+        files: &[BranchFile],
+        visit: impl Fn(&str, Option<&FileRecord>, Option<&BranchFile>) -> Result<Option<T>> + Sync,
+    ) -> Result<impl Iterator<Item = T>> {
+        let join_chunk = |start: usize| {
+            let end = start + CHUNK_FILE_COUNT;
+            let get_bound = |index: usize| {
+                Some(&*files[index.checked_sub(1).filter(|_| index < files.len())?].key)
+            };
+            let mut chunk = files[start..end.min(files.len())].iter().peekable();
+            let mut results = Vec::new();
+            for record in
+                self.iterate_between(&Selection::select_all(), [start, end].map(get_bound))
+            {
+                let record = record?;
+                let mut take_file =
+                    |order| chunk.next_if(|file| record.compare_key(&file.key) == order);
+                while let Some(file) = take_file(Ordering::Greater) {
+                    results.extend(visit(&file.key, None, Some(file))?);
+                }
+                results.extend(visit(record.get_key(), Some(&record), take_file(Ordering::Equal))?);
+            }
+            for file in chunk {
+                results.extend(visit(&file.key, None, Some(file))?);
+            }
+            Ok(results)
+        };
+        let starts = (0..files.len().max(1)).into_par_iter().step_by(CHUNK_FILE_COUNT);
+        Ok(starts.map(join_chunk).collect::<Result<Vec<_>>>()?.into_iter().flatten())
+    }
+
+    /// Atomically replaces this state of the prefix `old` with one of `new`, whose `files` are at
+    /// `checkpoint`. The working files have their values already.
+    pub fn replace_branch(
+        &mut self,
+        [old, new]: [&Prefix; 2],
+        files: &[BranchFile],
+        checkpoint: Checkpoint,
+        sentinel: Option<Sentinel>,
+    ) -> Result<()> {
+        let records = self.join_files(files, |key, record, file| {
+            let Some(file) = file else { return Ok(None) };
+            let summary = record.map(FileRecord::get_summary).transpose()?.filter(|s| s.is_tracked);
+            // The sync gives a file its new spelling.
+            let path = summary.map_or(&*file.path, |summary| summary.path);
+            let stat = summary.and_then(|summary| summary.stat);
+            let state = FileState { stat, base: file.base, ..FileState::create_untracked(path) };
+            let value = state.base.map(|_| encode_file(&state)).unwrap_or_default();
+            let record = (Bytes::copy_from_slice(key.as_bytes()), Bytes::from(value));
+            Ok(Some((record, (file.needs_sync || path != file.path).then(|| key.to_owned()))))
+        })?;
+        let (records, moved_keys): (Vec<_>, Vec<_>) = records.unzip();
+        // Collecting sorted records builds the map in linear time.
+        let mut update = Update(records.into_iter().collect());
+        moved_keys
+            .iter()
+            .flatten()
+            .for_each(|key| update.put_deviation(key, Some(&Deviation::Moved)));
+        for key in KEPT_SETTINGS.map(str::as_bytes) {
+            self.table
+                .find_resident_value(key)
+                .inspect(|value| update.put_value(key, value.to_vec()));
+        }
+        // An editor may still hold a version of the old branch.
+        for (key, mut record) in self.list_replacements()? {
+            for (path, _) in &mut record.versions {
+                *path = format!("/{}", old.get_server_path(path)?);
+            }
+            update.put_replacement(&key, &record);
+        }
+        // A pattern above the old prefix stays as it is, so that the sync finds it changed.
+        let mut patterns = self.get_or_default(setting::APPLIED_PATTERNS)?;
+        let [old_key, new_key] = [old, new].map(|prefix| fold_path(prefix.as_str()));
+        for file in &mut patterns {
+            if let Some(directory) = file.prefix.strip_prefix(&old_key) {
+                file.prefix = [&new_key, directory].concat();
+            }
+        }
+        update.put_setting(setting::APPLIED_PATTERNS, &patterns);
+        update.put_setting(setting::PREFIX, &new.as_str().into());
+        update.put_setting(setting::LOCKS, &Default::default());
+        update.put_setting(setting::SENTINELS, &Vec::from_iter(sentinel));
+        update.put_setting(setting::SYNCED_PATHS, &checkpoint.scope);
+        let position = checkpoint.position.clone();
+        update.put_setting(setting::NUMBERING, &Numbering { position, ..Numbering::default() });
+        update.put_setting(setting::CHECKPOINT, &checkpoint);
+        *self = Self::create(self.file.clone(), false, update)?;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::state::table::storage::DiskStateFile;
+
+    #[test]
+    fn a_join_visits_each_key_once_at_any_boundary_of_chunks() {
+        let (directory, mut update) = (tempfile::tempdir().unwrap(), Update::default());
+        let (format_key, base) = (|index: usize| format!("{index:05}"), Some(Base::default()));
+        for key in (0..15_000).step_by(3).map(format_key) {
+            update.put_file(&key, &FileState { base, ..FileState::create_untracked(&key) });
+        }
+        let file = Arc::new(DiskStateFile(directory.path().join("state")));
+        let state = State::create(file, false, update).unwrap();
+        for file_count in [0, 1, 2 * CHUNK_FILE_COUNT, 2 * CHUNK_FILE_COUNT + 1] {
+            let create_file =
+                |key| BranchFile { key, path: String::new(), base, needs_sync: false };
+            let files =
+                Vec::from_iter((1..=file_count).map(|index| create_file(format_key(2 * index))));
+            let visit = |key: &str, record: Option<&FileRecord>, file: Option<&BranchFile>| {
+                Ok(Some((key.to_owned(), record.is_some(), file.is_some())))
+            };
+            let expected = (0..15_000).map(|index| {
+                (
+                    format_key(index),
+                    index % 3 == 0,
+                    index % 2 == 0 && (1..=file_count).contains(&(index / 2)),
+                )
+            });
+            assert!(
+                state.join_files(&files, visit).unwrap().eq(expected.filter(|key| key.1 || key.2))
+            );
+        }
+    }
+}
