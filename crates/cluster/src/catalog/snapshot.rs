@@ -152,8 +152,7 @@ impl CatalogReader {
     ) -> Outcome<()> {
         let pull = Box::pin(self.pull_alone(view, source, partitions));
         let &[partition] = partitions else { return pull.await };
-        let shared = self.pulls.lock().entry((partition, source.clone())).or_default().clone();
-        shared.run_or_join(pull).await
+        self.pulls.run_or_join((partition, source.clone()), pull).await
     }
 
     async fn pull_alone(

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 
 use super::deferred_repair::DeferredRepair;
 use super::omitted_heads::FETCHED_HEAD_COUNT_MAX;
-use crate::executor::{Executor, SharedRun};
+use crate::executor::{Executor, SharedRuns};
 use crate::replica::Replica;
 use crate::replication::{Replicator, VersionCache};
 use crate::rpc::Rpc;
@@ -36,5 +36,5 @@ pub(crate) struct CatalogReader {
     pub(super) deferred_repairs: Mutex<BTreeMap<Partition, BTreeMap<Name, DeferredRepair>>>,
     /// The reconciliations of one partition, by partition and source.
     #[new(default)]
-    pub(super) pulls: Mutex<BTreeMap<(Partition, Name), Arc<SharedRun>>>,
+    pub(super) pulls: SharedRuns<(Partition, Name), ()>,
 }

@@ -164,8 +164,16 @@ impl DepotLog {
         command: Command,
     ) -> Outcome<Located> {
         let partition = view.layout.get_partition(depot);
-        let decision = self.submit_command(view, partition, command).await?;
-        let found = self.read_local_quorum(view, depot, query, Some(decision.announcement)).await;
+        let is_shared = matches!(command, Command::NumberDepot { close_time_us: None, .. });
+        let decide = Box::pin(async {
+            Outcome::Ok(self.submit_command(view, partition, command).await?.announcement)
+        });
+        // Each lists the backlog at every voter, and a lagging replica gets a reader for each change.
+        let announcement = match is_shared {
+            true => self.numberings.run_or_join(depot.into(), decide).await?,
+            false => decide.await?,
+        };
+        let found = self.read_local_quorum(view, depot, query, Some(announcement)).await;
         found
             .map_err(Failure::into_read_failure)?
             .ok_or_else(|| create_absence_failure(depot, query))

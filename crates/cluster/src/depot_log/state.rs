@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::catalog::CatalogReader;
 use crate::consensus::Proposer;
-use crate::executor::Executor;
+use crate::executor::{Executor, SharedRuns};
 use crate::replica::Replica;
 use crate::replication::{LearnLog, Replicator};
 use crate::rpc::{Failure, Peers, Rpc, View};
@@ -78,6 +78,9 @@ pub(crate) struct DepotLog {
     /// No reader of locks accepts a shorter one. After a restart, the catch-up applies them.
     #[new(default)]
     pub(super) deferred_logs: Mutex<BTreeMap<Partition, LearnLog>>,
+    /// The commands that number a depot's saves, by depot.
+    #[new(default)]
+    pub(super) numberings: SharedRuns<String, LearnLog>,
 }
 
 impl DepotLog {

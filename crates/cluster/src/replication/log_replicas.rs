@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 
 use deltastore_model::{Layout, LogEntry, LogHead, Partition};
 use deltastore_runtime::progress::ProgressLock;
+use deltastore_runtime::watch;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -24,6 +25,8 @@ pub(super) struct LogReplica {
     pub recovered_length: AtomicU64,
     /// Held while entries are fetched, and chosen ones applied.
     pub transfer_lock: ProgressLock,
+    /// Changes when chosen entries have been applied.
+    pub applications: watch::Sender<()>,
     /// Held during a slow fetch of changes by id, until they are applied.
     pub fetch_lock: ProgressLock,
 }

@@ -90,7 +90,9 @@ impl Replicator {
             let mut results = entries.iter().map(|entry| catalog.apply_log_entry(partition, entry));
             results.find(|result| !matches!(result, Ok(AppliedEntry::Stored))).transpose()
         });
-        match applied.await? {
+        let applied = applied.await;
+        self.logs.get_replica(partition)?.applications.send_replace(());
+        match applied? {
             None => self.evict_decided_proposals(partition),
             Some(AppliedEntry::Diverged) => Err(Failure::DivergedLog),
             Some(_) => Err(Failure::Restarted),
@@ -162,9 +164,17 @@ impl Replicator {
         head: LogHead,
         source: &Arc<Peer>,
     ) -> Outcome<()> {
-        while self.get_log_head(partition)?.length < head.length {
+        let replica = self.logs.get_replica(partition)?;
+        let is_missing = || self.get_log_head(partition).map(|own| own.length < head.length);
+        while is_missing()? {
             let transfer = pin!(self.extend_chosen_log(view, (partition, head), source));
-            self.logs.get_replica(partition)?.transfer_lock.run_locked(transfer).await?;
+            // One transfer serves many waiters, which would otherwise pass the lock along one by one.
+            let mut applications = replica.applications.subscribe();
+            tokio::select! {
+                biased;
+                outcome = replica.transfer_lock.run_locked(transfer) => drop(outcome?),
+                _ = applications.wait_for(|()| !is_missing().unwrap_or(false)) => {}
+            }
         }
         self.check_chosen_prefix(partition, head).await
     }
