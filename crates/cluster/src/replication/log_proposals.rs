@@ -1,5 +1,6 @@
 //! Copying large proposals of the depot log. A round names them by their head, and the entries
-//! move apart from any ballot, so a change of leader repeats no transfer.
+//! move apart from any ballot, so a change of leader repeats no transfer. It still brings its last
+//! entries: a fetch for each of the overlapping rounds of a busy depot would queue for seconds.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -47,7 +48,7 @@ impl Request for FetchProposal {
 }
 
 impl Replicator {
-    /// Moves the entries of a large `suffix` to the cache, and then returns their head.
+    /// Caches the entries of a large `suffix`, leaves it only the last few, and then returns their head.
     pub fn omit_large_proposal(
         &self,
         view: &View,
@@ -62,13 +63,20 @@ impl Replicator {
         {
             return Ok(None);
         }
-        let head = suffix.compute_head();
-        self.cache_proposal(partition, std::mem::take(&mut suffix.entries), head)?;
+        let (head, mut tail_bytes) = (suffix.compute_head(), 0);
+        self.cache_proposal(partition, suffix.entries.clone(), head)?;
+        let exceeds_limit = |entry: &Arc<LogEntry>| {
+            tail_bytes += compute_encoded_size(entry);
+            tail_bytes > CONGESTED_INLINE_BYTES_MAX
+        };
+        let omitted_count =
+            suffix.entries.iter().rposition(exceeds_limit).map_or(0, |index| index + 1);
+        suffix.entries.drain(..omitted_count);
         Ok(Some(head))
     }
 
     /// Keeps `entries`, which end at `head`, until the chosen log is as long.
-    fn cache_proposal(
+    pub(super) fn cache_proposal(
         &self,
         partition: Partition,
         entries: Vec<Arc<LogEntry>>,

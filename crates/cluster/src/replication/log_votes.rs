@@ -98,7 +98,7 @@ pub(crate) struct CastLogVote {
     pub partition: Partition,
     pub leader: Name,
     pub motion: Motion<LogSuffix>,
-    /// Replaces the entries of an `Accept`; see `omit_large_proposal`.
+    /// Replaces all but the last entries of an `Accept`; see `omit_large_proposal`.
     pub omitted_head: Option<LogHead>,
     /// The encoded size of `motion` with all its entries.
     pub motion_bytes: usize,
@@ -133,6 +133,14 @@ impl Request for CastLogVote {
                         Some(promised),
                         None,
                     );
+                }
+                // A full replica applies no entry, so it would never evict these.
+                if replicator.catalog.check_reserve().is_ok() {
+                    replicator.cache_proposal(
+                        partition,
+                        std::mem::take(&mut suffix.entries),
+                        head,
+                    )?;
                 }
                 *suffix =
                     Box::pin(replicator.obtain_proposal(view, partition, head, &leader)).await?;
