@@ -115,6 +115,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has lacked a content for over an hour."
+      - alert: DeltastoreParityLag
+        expr: deltastore_parity_lag_seconds > 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The parity at {{ $labels.instance }} is over a day behind, so a rebuild may need the WAN. Check its free space, and that every node of its site is up."
       - alert: DeltastoreCertificateExpiring
         expr: deltastore_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         for: 1h

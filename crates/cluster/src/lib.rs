@@ -18,6 +18,7 @@ mod history;
 mod inspect;
 mod membership;
 mod node;
+mod parity;
 mod purge;
 mod purged_contents;
 mod repair;

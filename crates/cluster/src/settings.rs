@@ -1,5 +1,7 @@
 //! A node's tunable values.
 
+use std::time::Duration;
+
 use deltastore_store::ContentOptions;
 use deltastore_store::cache::ContentCache;
 use serde::{Deserialize, Serialize};
@@ -43,6 +45,9 @@ pub struct Settings {
     pub disk_timeout_s: u64,
     /// Whether cold content is compressed again while the rate of requests is low.
     pub recompresses: bool,
+    /// The pause between two updates of the parity that this node holds for the others of its site.
+    /// 0 removes that parity.
+    pub parity_interval_s: u64,
     /// The number of contents that one request of an audit compares with another site.
     pub inventory_page_length: usize,
     /// The missing contents that a node keeps in memory. Only tests change it.
@@ -82,6 +87,11 @@ impl Settings {
         }
     }
 
+    pub(crate) fn get_parity_interval(&self) -> Option<Duration> {
+        (self.parity_interval_s > 0)
+            .then(|| Duration::from_secs(self.parity_interval_s.min(u32::MAX.into())))
+    }
+
     /// Returns the free space that a large content may not use.
     pub(crate) fn get_reserved_free_bytes(&self) -> u64 {
         16 * self.inline_bytes_max as u64
@@ -107,6 +117,7 @@ impl Default for Settings {
             deferred_rebuild_interval_s: 600,
             disk_timeout_s: 60,
             recompresses: true,
+            parity_interval_s: 10,
             inventory_page_length: 16_384,
             repair_queue_length: 100_000,
             overlapped_change_count: 100_000,

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use crate::audit::Audit;
 use crate::depot_log::DepotLog;
 use crate::disks::ContentDisks;
+use crate::parity::{ParityRebuild, ParityStores};
 use crate::purge::{Eraser, UnnamedContents};
 use crate::purged_contents::PurgedContents;
 use crate::repair::{DamageRepair, Follower, Handoff, LostContents, MissingContents};
@@ -59,6 +60,8 @@ pub(crate) struct StatusReporter {
     purged: Arc<PurgedContents>,
     eraser: Arc<Eraser>,
     unnamed: Arc<UnnamedContents>,
+    parity: Arc<ParityStores>,
+    parity_rebuild: Arc<ParityRebuild>,
     #[new(value = "Instant::now()")]
     start_time: Instant,
 }
@@ -161,6 +164,9 @@ impl StatusReporter {
             purged_count,
             erased_count,
             unnamed_bytes: self.unnamed.get_stored_bytes(),
+            parity_bytes: self.parity.get_disk_bytes(),
+            parity_lag_ms: self.parity.get_lag(&view).map(|lag| lag.as_millis() as u64),
+            parity_decoded_bytes: self.parity_rebuild.get_decoded_bytes(),
             is_restoring: self.rpc.history.is_restoring(),
             is_abandoned,
             split_site,

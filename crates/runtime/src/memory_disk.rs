@@ -258,6 +258,10 @@ impl MemoryDisk {
     }
 
     /// Returns the number of read calls on all files so far.
+    pub fn get_capacity(&self) -> Option<u64> {
+        self.state.lock().capacity_bytes
+    }
+
     pub fn get_read_count(&self) -> u64 {
         self.state.lock().read_count
     }

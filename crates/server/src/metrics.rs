@@ -105,6 +105,12 @@ fn register_gauges(registry: &mut Registry, service: &Service, status: &StatusRe
             "Purged contents yet to erase",
             status.purged_count.saturating_sub(status.erased_count),
         ),
+        ("parity_bytes", "Parity for the other nodes of the site", status.parity_bytes),
+        (
+            "parity_lag_seconds",
+            "Age of what that parity has yet to cover",
+            status.parity_lag_ms.unwrap_or(0) / 1000,
+        ),
         ("missing_contents", "Contents yet to fetch", status.missing_count),
         (
             "replication_lag_seconds",
@@ -152,6 +158,7 @@ fn register_counters(registry: &mut Registry, status: &StatusReply) {
         ("damage_detections", "Contents that failed a check", status.damage_detection_count),
         ("fetched_contents", "Contents fetched by repair", status.fetched_count),
         ("fetched_bytes", "Bytes fetched by repair", status.fetched_bytes),
+        ("parity_decoded_bytes", "Stored bytes rebuilt from parity", status.parity_decoded_bytes),
         ("handoff_contents", "Contents handed to their owners", status.handoff_count),
         ("rewritten_bytes", "Bytes rewritten in the background", status.rewritten_bytes),
         ("rebuilt_bytes", "Bytes rebuilt from snapshots and deltas", status.rebuilt_bytes),

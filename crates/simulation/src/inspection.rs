@@ -26,7 +26,7 @@ struct DurableStores {
 
 pub(crate) type Problem = (Checker, String);
 
-fn copy_disk(source: &MemoryDisk) -> MemoryDisk {
+pub(crate) fn copy_disk(source: &MemoryDisk) -> MemoryDisk {
     let disk = MemoryDisk::new(0);
     disk.restore_snapshot(&source.take_snapshot());
     disk
@@ -204,6 +204,10 @@ impl World {
             if let Some(&(_, hash)) = purged_ids.iter().find(|&&id| !stores.has_erased(id)) {
                 return Err((Checker::Purges, format!("node={name} has not erased hash={hash}")));
             }
+            let machine = self.get_machine(name);
+            if let Some(&(_, hash)) = purged_ids.iter().find(|&&id| machine.has_parity_of(id)) {
+                return Err((Checker::Purges, format!("node={name} has parity of hash={hash}")));
+            }
         }
         for site in sites() {
             let get_owner = |key| &stores[&site.get_owner(key).name];
@@ -217,6 +221,15 @@ impl World {
                 let message = format!("node={owner} lacks the content of version={}", version.id);
                 return Err((Checker::Durability, message));
             }
+        }
+        let contents = stores.iter().map(|(name, stores)| (*name, &stores.contents[..])).collect();
+        let is_kept = |version: &&Version| {
+            get_content_id(version).is_some_and(|id| !purged_ids.contains(&id))
+        };
+        let kept_versions = Vec::from_iter(versions.values().filter(is_kept));
+        // A purge that one site cannot confirm keeps the stripes of its content from changing.
+        for site in sites().filter(|_| sites().count() > 1 || purged_ids.is_empty()) {
+            self.check_parity(site, &contents, &kept_versions)?;
         }
         let list_replicas = |depot: &str| {
             let nodes = sites().flat_map(|site| site.get_replicas(layout.get_partition(depot)));

@@ -17,6 +17,7 @@ mod history;
 mod inspection;
 mod network;
 mod operator;
+mod parity;
 mod process;
 mod purges;
 pub mod random;

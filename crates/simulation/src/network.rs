@@ -69,6 +69,8 @@ pub mod request_kind {
     pub const GET_REBUILD_STATES: u8 = 110;
     pub const CONFIRM_BRANCH: u8 = 122;
     pub const STORE_SPARES: u8 = 166;
+    pub const LIST_ENCODING_CHANGES: u8 = 175;
+    pub const READ_PIECES: u8 = 178;
 }
 
 /// What a rule may know about a message.

@@ -92,9 +92,14 @@ pub fn run_seed(seed: u64) -> Report {
     // Each replica stores megabytes of a backlog.
     let choices: &[usize] =
         if seed < BACKLOG_FIRST_SEED { &[1, 1, 1, 2, 3, 3, 3, 4, 5] } else { &[1, 1, 1, 2, 3] };
-    let node_counts: Vec<_> = (0..site_count).map(|_| draw_item(choices)).collect();
+    // Otherwise few clusters would have parity at every site.
+    let node_count_min = if seed < BACKLOG_FIRST_SEED && seed % 7 == 6 { 3 } else { 1 };
+    let node_counts: Vec<_> =
+        (0..site_count).map(|_| draw_item(choices).max(node_count_min)).collect();
     // No simulated change has as many entries as the default needs.
     let configure = |settings: &mut Settings| {
+        // Most runs are too short for faults to meet the default.
+        settings.parity_interval_s = [1, 2, 4][(seed % 3) as usize];
         if seed % 2 == 1 {
             settings.staged_entry_count_min = 2;
         }
@@ -177,6 +182,9 @@ async fn run_random_scenario(world: Arc<World>, seed: u64) {
         world.mark_site_lost(&site).await;
     }
     actors.join_all().await;
+    if seed % 7 == 6 && world.list_sites(|state| state == SiteState::Active).len() > 1 {
+        world.erase_covered_nodes().await;
+    }
     if draw_bool(0.03) {
         world.wait_until_settled().await;
         if let [site, .., origin] = &world.list_sites(|state| state == SiteState::Active)[..] {

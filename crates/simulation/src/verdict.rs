@@ -48,6 +48,9 @@ pub enum Checker {
     Locks,
     /// A recorded purge erases its content on every node, and no other version is refused.
     Purges,
+    /// In a site of three nodes or more, the others can decode each content of a node, and hold no
+    /// stale parity.
+    Parity,
     /// No code panics or spins.
     Panic,
 }

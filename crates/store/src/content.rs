@@ -13,6 +13,7 @@ mod damage;
 mod damage_marks;
 mod deferred;
 mod drop_registry;
+mod encodings;
 mod export;
 mod head;
 mod incoming;
@@ -54,10 +55,12 @@ pub use self::cache::{CacheItem, CacheKey, ContentCache};
 use self::compaction::Compaction;
 pub use self::confirmation::{CheckedBase, Confirmation};
 use self::damage::DamageSet;
+pub(crate) use self::damage::is_damage;
 use self::damage_marks::StoredMarks;
 pub use self::deferred::{DeferredContent, DeferredCursor, RebuildPass, RebuildState};
 use self::drop_registry::DropRegistry;
 pub use self::drop_registry::DropTicket;
+pub use self::encodings::EncodingInfo;
 pub use self::incoming::IncomingEncoding;
 pub use self::incoming_rebuild::IncomingRebuild;
 pub(crate) use self::incoming_rebuild::RebuiltContent;
@@ -65,6 +68,7 @@ pub use self::input::Origin;
 pub use self::links::Links;
 use self::read_ahead::BlockPool;
 use self::record::{ContentId, LogRecord};
+pub(crate) use self::record::{decode_number_key, decode_value, encode_number_key, encode_value};
 pub use self::repair::DamagedBase;
 pub use self::scrub::ScrubCursor;
 pub use self::slots::SlotSummary;
@@ -266,6 +270,7 @@ impl ContentStore {
     pub fn finish_drop(&self, ticket: DropTicket) -> Result<bool> {
         ticket.drop_if_valid(|key| {
             let entries = self.storage.list_entries(key)?;
+            entries.iter().for_each(|entry| self.retain_encoding(entry));
             let append_drop = || self.storage.lock_writer()?.append_drop(key);
             match append_drop() {
                 Err(StoreError::Full) => {
@@ -274,6 +279,7 @@ impl ContentStore {
                 result => result?,
             }
             entries.iter().for_each(|entry| self.caches.remove(entry));
+            entries.iter().for_each(|entry| self.storage.history.record_change(entry));
             self.damage.remove_key(key);
             Ok(())
         })

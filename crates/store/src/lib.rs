@@ -10,6 +10,7 @@ pub mod encoding;
 mod error;
 pub mod index;
 pub mod log;
+pub mod parity;
 pub mod replay;
 mod reserve;
 
@@ -24,7 +25,7 @@ pub use catalog::{
 pub use content::{
     Announcement, CheckedBase, Confirmation, ContentInfo, ContentInput, ContentOptions,
     ContentStatistics, ContentStore, DamagedBase, DeferredContent, DeferredCursor, DeltaKinds,
-    DropTicket, Encoded, IncomingEncoding, IncomingRebuild, InsertRequest, Inserted, Links, Origin,
-    RebuildPass, RebuildState, ScrubCursor, SlotSummary,
+    DropTicket, Encoded, EncodingInfo, IncomingEncoding, IncomingRebuild, InsertRequest, Inserted,
+    Links, Origin, RebuildPass, RebuildState, ScrubCursor, SlotSummary,
 };
 pub use error::{Result, StoreError};

@@ -312,6 +312,15 @@ fn describe_erasure(reply: &ClusterReply, site: &Site) -> Option<String> {
     })
 }
 
+/// Parity is derived, so its lag is no problem that `--wait` waits for.
+fn describe_parity<'a>(statuses: impl Iterator<Item = &'a StatusReply>) -> Option<String> {
+    let statuses = Vec::from_iter(statuses);
+    let lag_ms = statuses.iter().filter_map(|status| status.parity_lag_ms).max()?;
+    let size = format_bytes(statuses.iter().map(|status| status.parity_bytes).sum());
+    let lag = format_duration(lag_ms.div_ceil(1000));
+    Some(format!("{size} of the free space hold parity, which is {lag} behind"))
+}
+
 fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
     let statuses = || site.nodes.iter().filter_map(|node| reply.find_status(&node.name));
     let sum_bytes =
@@ -343,6 +352,7 @@ fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {
     let lines = [
         is_measured.then_some(unnamed),
         (spare_bytes > 0).then_some(spares),
+        describe_parity(statuses()),
         (deferred_count > 0).then_some(deferred),
     ];
     for line in lines.into_iter().flatten().chain(describe_erasure(reply, site)) {

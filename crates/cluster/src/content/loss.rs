@@ -42,7 +42,10 @@ impl Request for SelectAbsent {
                         && (!store.is_damage_dismissed(key, hash)
                             || store.find_damaged_base(key, hash)?.is_some()))
                 };
-                if !set.access_all(may_have)?.contains(&true) && !reader.purged.contains(id) {
+                if !set.access_all(may_have)?.contains(&true)
+                    && !set.disks.iter().any(|disk| disk.parity.may_rebuild(id))
+                    && !reader.purged.contains(id)
+                {
                     absent_ids.push(id);
                 }
             }

@@ -8,6 +8,7 @@ use deltastore_runtime::{Disk, watch};
 use deltastore_store::ContentStore;
 use derive_new::new;
 
+use super::parity::DiskParity;
 use super::volume::SharedVolume;
 use super::watchdog::Watchdog;
 use crate::rpc::{Failure, Outcome};
@@ -20,6 +21,8 @@ pub(crate) struct ContentDisk {
     pub store: Arc<Storage<ContentStore>>,
     /// The volume of the store's log. Its calls have no timeout, unlike those of `directory`.
     pub volume: Arc<SharedVolume>,
+    /// The parity on that volume, which covers contents of other nodes.
+    pub parity: Arc<DiskParity>,
     /// Does not wait for a content disk, which may hang.
     read_free_bytes: Box<dyn Fn() -> u64 + Send + Sync>,
     /// The free space below which the disk counts as full.

@@ -4,6 +4,7 @@
 mod closable;
 mod disk;
 mod label;
+mod parity;
 mod placement;
 mod registry;
 mod set;
@@ -17,11 +18,10 @@ mod watchdog;
 pub(crate) use disk::ContentDisk;
 pub(crate) use label::format_former_keys_name;
 pub use label::is_disk_label;
+pub(crate) use parity::DiskParity;
 pub(crate) use registry::ContentDisks;
 pub(crate) use set::DiskSet;
 pub(crate) use spares::{SpareStore, Spares};
 pub use supervisor::ContentDirectory;
 pub(crate) use supervisor::DiskSupervisor;
-#[allow(unused_imports, reason = "derived data is added next")]
-pub(crate) use volume::DerivedData;
 pub(crate) use volume::SharedVolume;

@@ -25,9 +25,14 @@ impl DiskSet {
         self.disks.iter().map(|disk| disk.store.access_store(&operation)).collect()
     }
 
+    /// Returns the disks that take new keys.
+    pub fn list_target_disks(&self) -> &[Arc<ContentDisk>] {
+        &self.disks[usize::from(self.has_directories)..]
+    }
+
     /// Returns the free space of the disks that take new keys.
     pub fn get_free_bytes(&self) -> u64 {
-        self.disks.iter().skip(self.has_directories.into()).map(|disk| disk.get_free_bytes()).sum()
+        self.list_target_disks().iter().map(|disk| disk.get_free_bytes()).sum()
     }
 
     /// Returns a disk on which a content is intact, or else damaged, or else any disk.

@@ -164,8 +164,8 @@ impl Spares {
         let store = ContentStore::open(Arc::new(directory.clone()), self.options.clone());
         let store = store.map_err(|error| Failure::Storage(error.to_string()))?;
         let store = Storage::new(self.executor.clone(), data_disk.store.node_name.clone(), store);
-        let disk =
-            ContentDisk::new(None, store.into(), data_disk.volume.clone(), Box::new(|| 0), 0);
+        let (volume, parity) = (data_disk.volume.clone(), data_disk.parity.clone());
+        let disk = ContentDisk::new(None, store.into(), volume, parity, Box::new(|| 0), 0);
         let store = Arc::new(SpareStore { disk, directory, order: Mutex::default() });
         let _previous = self.store.write().replace(store.clone());
         Ok(store)

@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::closable::ClosableDisk;
 use super::disk::ContentDisk;
 use super::label::{Label, remove_other_indexes};
+use super::parity::DiskParity;
 use super::registry::{ContentDisks, Phase};
 use super::volume::SharedVolume;
 use super::watchdog::{Watchdog, create_timeout_error};
@@ -255,15 +256,18 @@ impl DiskSupervisor {
         volume: &Volume,
         options: ContentOptions,
     ) -> io::Result<Arc<ContentDisk>> {
-        let [log_disk, index_disk] = [volume.disk.clone(), self.data_disk.clone()].map(|disk| {
+        let disks =
+            [volume.disk.clone(), self.data_disk.clone(), volume.disk.get_raw_disk().clone()];
+        let [log_disk, index_disk, parity_disk] = disks.map(|disk| {
             Arc::new(ClosableDisk::new(disk, self.data_disk.clone(), volume.watchdog.clone()))
         });
         let (prefix, free_bytes_min) =
             (volume.label.get_index_prefix(), options.reserved_free_bytes);
         let (directory, history) = (log_disk.clone(), self.history.clone());
+        let store_options = options.clone();
         let open = move || {
             let store =
-                ContentStore::open_with_index(log_disk.clone(), index_disk, &prefix, options);
+                ContentStore::open_with_index(log_disk.clone(), index_disk, &prefix, store_options);
             let store = store.map_err(io::Error::other)?;
             // A damaged index must not fail the disk here, since its recovery follows.
             history.check_disk_purges(&*log_disk, store.has_any_tombstone().unwrap_or(false))?;
@@ -274,10 +278,14 @@ impl DiskSupervisor {
         store.set_observers(vec![Arc::downgrade(&self.disks) as _]);
         let (id, free_bytes) = (Some(volume.label.disk_id), volume.free_bytes.clone());
         let read_free_bytes = Box::new(move || free_bytes.load(Ordering::Relaxed));
+        let store = Arc::new(store);
+        let parity =
+            Arc::new(DiskParity::new(store.clone(), volume.disk.clone(), parity_disk, &options));
         let mut disk = ContentDisk::new(
             id,
-            Arc::new(store),
+            store,
             volume.disk.clone(),
+            parity,
             read_free_bytes,
             free_bytes_min,
         );

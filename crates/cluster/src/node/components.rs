@@ -22,12 +22,13 @@ use crate::content::{
 };
 use crate::depot_log::DepotLog;
 use crate::disks::{
-    ContentDirectory, ContentDisk, ContentDisks, DiskSupervisor, SharedVolume, Spares,
+    ContentDirectory, ContentDisk, ContentDisks, DiskParity, DiskSupervisor, SharedVolume, Spares,
 };
 use crate::executor::{Executor, JobQueues};
 use crate::history::{History, derive_flag_files};
 use crate::inspect::Inspector;
 use crate::membership::Membership;
+use crate::parity::{ParityDecoder, ParityRebuild, ParitySource, ParityStores};
 use crate::purge::{Eraser, Purges, UnnamedContents};
 use crate::purged_contents::PurgedContents;
 use crate::repair::{
@@ -102,9 +103,11 @@ define_components! {
         // What every other component builds on: calls, stores, readiness and epochs.
         executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
         catalog: Storage<Catalog> = [executor, name], stores.catalog;
-        data_disk: ContentDisk = [], None,
-            Storage::new(executor.clone(), name.clone(), stores.content).into(),
-            volume.clone(), create_free_bytes_reader(disk.clone()), settings.get_reserved_free_bytes();
+        data_store: Storage<ContentStore> = [executor, name], stores.content;
+        data_parity: DiskParity = [data_store, volume], volume.get_raw_disk().clone(),
+            &settings.create_content_options(data_store.get_cache().clone(), options.content_directories.len());
+        data_disk: ContentDisk = [], None, data_store.clone(), volume.clone(), data_parity.clone(),
+            create_free_bytes_reader(disk.clone()), settings.get_reserved_free_bytes();
         spares: Spares = [executor, data_disk], settings, &stores.file_names;
         store: ContentDisks = [name, data_disk, spares];
         history: History = [catalog, disk, name], stores.view.layout.clone(), &stores.file_names;
@@ -143,8 +146,9 @@ define_components! {
         upload_relay: UploadRelay = [rpc, payloads];
 
         // Finding and replacing missing, misplaced and damaged contents.
+        parity_rebuild: ParityRebuild = [executor, rpc, store, holder];
         repair: ContentRepair = [executor, rpc, store, missing, purged, catalog_reader, holder,
-            fetcher];
+            fetcher, parity_rebuild];
         follower: Follower = [executor, rpc, store, missing, audit, replicator, holder],
             settings.repair_queue_length;
         handoff: Handoff = [executor, rpc, store, foreign_slots, terms, holder, fetcher, follower];
@@ -152,6 +156,9 @@ define_components! {
             settings.inventory_page_length;
         deferred_rebuilds: DeferredRebuilds = [executor, rpc, store];
         damage: DamageRepair = [executor, store, missing, audit, terms, follower];
+        parity_source: ParitySource = [executor, store, missing, audit, holder, follower];
+        parity: ParityStores = [executor, store, purged], settings.get_parity_interval();
+        parity_decoder: ParityDecoder = [rpc, parity];
 
         // Saves, and the operations of operators.
         participant: SaveParticipant = [executor, rpc, store, replicator, holder, payloads,
@@ -164,13 +171,14 @@ define_components! {
         catalog_checker: CatalogChecker = [rpc, catalog, replica];
         announcer: Announcer = [rpc, purged, catalog_reader];
         purges: Purges = [executor, history, purged, catalog_reader, depot_log, coordinator, announcer];
-        eraser: Eraser = [executor, store, purged, holder, history],
+        eraser: Eraser = [executor, store, purged, holder, history, parity],
             ExpiryWorker::new(executor.clone(), payloads.clone(), push_receiver.clone());
         unnamed: UnnamedContents = [executor, rpc, store];
         restorer: Restorer = [executor, rpc, catalog, purged, replicator, holder, payloads, exporter,
             fetcher];
         reporter: StatusReporter = [rpc, catalog, store, missing, lost, replica, audit, replicator,
-            depot_log, follower, handoff, damage, coordinator, purged, eraser, unnamed];
+            depot_log, follower, handoff, damage, coordinator, purged, eraser, unnamed, parity,
+            parity_rebuild];
         workers: Workers = [executor];
         disk_supervisor: DiskSupervisor = [executor, store, history, disk, settings],
             derive_cluster_id(options),

@@ -46,6 +46,7 @@ pub(super) fn start_disk_workers(
     settings: &Settings,
     disk: &Arc<ContentDisk>,
 ) {
+    disk.volume.register_derived(Arc::downgrade(&disk.parity) as _);
     let maintenance = MaintenanceWorker::new(disk.store.clone(), rpc.clone());
     workers.start_worker_until(maintenance, disk.wait_until_closed());
     let scrubber =

@@ -27,6 +27,10 @@ use crate::depot_log::{
 };
 use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
+use crate::parity::{
+    DecodePieces, DescribeEncodings, FindEncodings, ListEncodingChanges, ListEncodings,
+    MarkUndecodable, ReadPieces, SelectCovered,
+};
 use crate::repair::{
     AcceptHandoff, CompareInventory, CompareSlots, GetRebuildStates, IsRebuilding,
 };
@@ -163,6 +167,14 @@ define_request_kinds! {
     122 => ConfirmBranch at depot_log,
     123 => CheckBranch at depot_log,
     124 => ListFirstFiles at catalog_reader,
+    175 => ListEncodingChanges at parity_source,
+    176 => ListEncodings at parity_source,
+    177 => DescribeEncodings at parity_source,
+    178 => ReadPieces at parity_source,
+    179 => FindEncodings at parity_decoder,
+    180 => SelectCovered at parity_decoder,
+    181 => DecodePieces at parity_decoder,
+    182 => MarkUndecodable at parity_decoder,
     130 => FindFeedStart at catalog_reader,
     131 => FindSharedNumber at trees,
     132 => StageChange at replicator,

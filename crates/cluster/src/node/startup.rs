@@ -14,6 +14,7 @@ use crate::content::{ExpiryWorker, SpareMaintenanceWorker, SpareSenderWorker};
 use crate::depot_log::NumberingWorker;
 use crate::disks::SharedVolume;
 use crate::membership::MembershipWorker;
+use crate::parity::{ParityWorker, Upkeep};
 use crate::purge::{ErasureWorker, PurgeLoader, UnnamedWorker};
 use crate::repair::{
     DamageWorker, DeferredRebuildWorker, DuplicateWorker, FETCHER_COUNT, FetchReviewWorker,
@@ -114,6 +115,12 @@ impl Node {
             holder.clone(),
             self.catalog_reader.clone(),
             self.content_reader.clone(),
+        ));
+        workers.start_worker(ParityWorker::new(
+            rpc.clone(),
+            holder.clone(),
+            self.parity.clone(),
+            Upkeep::new(Duration::from_secs(settings.scrub_interval_s.clamp(1, u32::MAX.into()))),
         ));
         if settings.recompresses {
             workers.start_worker(RecompressionWorker::new(

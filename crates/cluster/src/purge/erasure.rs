@@ -16,6 +16,7 @@ use crate::content::{ExpiryWorker, Holder};
 use crate::disks::{ContentDisk, ContentDisks, SpareStore, Spares};
 use crate::executor::Executor;
 use crate::history::History;
+use crate::parity::ParityStores;
 use crate::purged_contents::PurgedContents;
 use crate::rpc::{Failure, Outcome};
 use crate::worker::{Worker, WorkerState};
@@ -33,6 +34,7 @@ pub(crate) struct Eraser {
     purged: Arc<PurgedContents>,
     holder: Arc<Holder>,
     history: Arc<History>,
+    parity: Arc<ParityStores>,
     transfers: ExpiryWorker,
     /// How many of the durable purged contents are erased, with the incarnation of that result. A
     /// disk that returns or recovers may predate any of them.
@@ -112,7 +114,11 @@ impl Eraser {
         }
         // The spare copies go first, since they may have the space that the others need.
         self.erase_spares(&contents).await;
-        join_all(erasures).await.into_iter().collect::<Outcome<()>>()?;
+        let parity_erasures =
+            Vec::from_iter(set.disks.iter().map(|disk| self.parity.erase_purged(disk)));
+        let (outcomes, parity_outcomes) =
+            tokio::join!(biased; join_all(erasures), join_all(parity_erasures));
+        outcomes.into_iter().chain(parity_outcomes).collect::<Outcome<()>>()?;
         // This makes their receivers' spools idle.
         self.transfers.cancel_transfers(&ids).await;
         sleep(TRANSFER_IDLE_TIMEOUT).await;

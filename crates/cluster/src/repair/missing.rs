@@ -18,6 +18,7 @@ use crate::catalog::CatalogReader;
 use crate::content::{ContentId, ContentName, FetchOptions, Fetcher, Holder};
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
+use crate::parity::ParityRebuild;
 use crate::purged_contents::PurgedContents;
 use crate::rpc::{Failure, Outcome, Rpc};
 use crate::worker::{Worker, WorkerState};
@@ -147,7 +148,7 @@ impl MissingContents {
         failing.map(|item| item.name.get_id()).collect()
     }
 
-    pub(super) fn contains_key(&self, key: StorageKey) -> bool {
+    pub fn contains_key(&self, key: StorageKey) -> bool {
         let ids = (key, ContentHash([0; _]))..=(key, ContentHash([u8::MAX; _]));
         self.queue.lock().ids.range(ids).next().is_some()
     }
@@ -273,6 +274,7 @@ pub(crate) struct ContentRepair {
     catalog_reader: Arc<CatalogReader>,
     holder: Arc<Holder>,
     fetcher: Arc<Fetcher>,
+    parity: Arc<ParityRebuild>,
 }
 
 impl ContentRepair {
@@ -381,9 +383,14 @@ impl ContentRepair {
         names.retain(|name| !deferred_keys.contains(&name.key));
         let is_exhaustive = needed.iter().any(|(_, item)| item.failure_count > 0);
         let options = FetchOptions { source: None, is_exhaustive, accepts_own_copy: true };
-        for ((number, item), outcome) in
-            needed.iter().zip(self.fetcher.fetch_contents(&names, options).await)
-        {
+        let rebuilt_ids = self.parity.rebuild_contents(&names, is_exhaustive).await;
+        names.retain(|name| !rebuilt_ids.contains(&name.get_id()));
+        let mut fetches = self.fetcher.fetch_contents(&names, options).await.into_iter();
+        for (number, item) in &needed {
+            let outcome = match rebuilt_ids.contains(&item.name.get_id()) {
+                true => Ok(()),
+                false => fetches.next().expect("each name has an outcome"),
+            };
             results.insert(*number, outcome.is_ok());
             if let Err(failure) = &outcome {
                 tracing::debug!(hash = %item.name.content.hash, %failure, "a content was not fetched");

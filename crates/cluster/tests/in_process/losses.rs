@@ -78,8 +78,13 @@ async fn contents_with_one_copy_are_repaired_before_those_with_two() {
     const SINGLE_COUNT: usize = 20;
     // A single copy has one byte more, so the remainder of the fetched bytes counts them.
     const SIZE: usize = 5000;
-    let settings =
-        Settings { repair_queue_length: 1000, spare_bytes_max: 0, ..Settings::default() };
+    // Without local redundancy, the order decides how long a content has one copy.
+    let settings = Settings {
+        repair_queue_length: 1000,
+        spare_bytes_max: 0,
+        parity_interval_s: 0,
+        ..Settings::default()
+    };
     let fixture = start_configured_cluster(&["a", "b", "c"], settings).await;
     let layout = fixture.get_node("a1").get_layout();
     let list_files = |is_single: bool, size| {

@@ -119,6 +119,15 @@ pub struct StatusReply {
     /// last measured. Null before the first measurement.
     #[serde(default)]
     pub unnamed_bytes: Option<u64>,
+    /// The parity that this node holds for the others of its site. It counts as free space too.
+    #[serde(default)]
+    pub parity_bytes: u64,
+    /// That parity covers its share of all that they had stored this long ago. Null if the node keeps none.
+    #[serde(default)]
+    pub parity_lag_ms: Option<u64>,
+    /// The stored bytes that this node has rebuilt from the parity of its site.
+    #[serde(default)]
+    pub parity_decoded_bytes: u64,
     /// Whether an unfinished restore of a backup makes the node refuse saves.
     #[serde(default)]
     pub is_restoring: bool,

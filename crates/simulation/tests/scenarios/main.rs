@@ -12,6 +12,7 @@ mod disks;
 mod found_damage;
 mod large_messages;
 mod membership;
+mod parity;
 mod purges;
 mod quorums;
 mod repair;

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use deltastore_model::{ContentHash, StorageKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,9 +26,23 @@ pub struct SlotSummary {
 impl SlotSummary {
     /// Counts a content in (`sign` = 1) or out (`sign` = -1).
     pub(super) fn count_content(&mut self, id: ContentId, stored_bytes: u64, sign: i64) {
+        self.count_bytes(Some(id), stored_bytes, sign);
+    }
+
+    /// Like `count_content`, for a part of an encoding. Only one of the parts passes its `id`.
+    pub(crate) fn count_piece(
+        &mut self,
+        id: Option<(StorageKey, ContentHash)>,
+        length: u64,
+        sign: i64,
+    ) {
+        self.count_bytes(id.map(|(key, hash)| ContentId::new(key, hash)), length, sign);
+    }
+
+    fn count_bytes(&mut self, id: Option<ContentId>, byte_count: u64, sign: i64) {
         let add = |total: u64, value: u64| total.wrapping_add(value.wrapping_mul(sign as u64));
-        self.digest = add(self.digest, xxh3_64(&id.encode_index_key()));
-        self.stored_bytes = add(self.stored_bytes, stored_bytes);
+        self.digest = add(self.digest, id.map_or(0, |id| xxh3_64(&id.encode_index_key())));
+        self.stored_bytes = add(self.stored_bytes, byte_count);
     }
 
     /// An empty slot has no row.
@@ -102,7 +117,6 @@ impl ContentStore {
 
 #[cfg(test)]
 mod tests {
-    use deltastore_model::StorageKey;
     use deltastore_runtime::MemoryDisk;
 
     use super::*;

@@ -10,6 +10,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use serde::de::DeserializeOwned;
 
 use super::ContentOptions;
+use super::encodings::EncodingHistory;
 use super::record::*;
 use super::replay::Update;
 use super::trailer::check_trailer;
@@ -37,6 +38,7 @@ pub struct Storage {
     pub read_bytes: Arc<AtomicU64>,
     /// Whether the log is on another disk than the index, which is then expected to rotate.
     pub is_log_separate: bool,
+    pub(super) history: EncodingHistory,
 }
 
 impl Storage {
@@ -65,6 +67,7 @@ impl Storage {
             has_new_garbage: AtomicBool::new(true),
             read_bytes: Arc::default(),
             is_log_separate,
+            history: EncodingHistory::default(),
         };
         storage.update_index()?;
         Ok(storage)
@@ -258,7 +261,7 @@ impl Writer<'_> {
     pub fn append_inline(&self, id: ContentId, header: Header, body: &[u8]) -> Result<Entry> {
         self.check_tombstones(id, &header)?;
         let appended = self.append(&LogRecord::Content { id, header }, body)?;
-        Ok(Entry::new(id, header, appended))
+        Ok(self.record_entry(Entry::new(id, header, appended)))
     }
 
     /// Appends the record of a content whose encoding is in `attachment`.
@@ -279,7 +282,12 @@ impl Writer<'_> {
             self.storage.log.append_with_attachment(attachment, encode_record)?;
         let header = create_header(attachment_id);
         update.commit(&LogRecord::Content { id, header }, &[], appended);
-        Ok(Entry::new(id, header, appended))
+        Ok(self.record_entry(Entry::new(id, header, appended)))
+    }
+
+    fn record_entry(&self, entry: Entry) -> Entry {
+        self.storage.history.record_change(&entry);
+        entry
     }
 
     pub fn append_drop(&self, key: StorageKey) -> Result<()> {

@@ -47,6 +47,8 @@ impl ContentStore {
         self.storage.log.sync_removals()?;
         // A read that overlapped the purge may have opened a removed file's chain since.
         self.caches.clear_chains();
+        // Any retained encoding may hold a removed segment open.
+        self.release_retained(true);
         let writer = self.storage.lock_writer()?;
         if self.storage.get_value(ERASURE_KEY)? == Some(tombstone_address) {
             writer.write_unlogged(ERASURE_KEY, None);

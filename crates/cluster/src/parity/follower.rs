@@ -1,0 +1,307 @@
+//! Finds the contents whose stripes need an edit: from each source's journal, and where that does not
+//! reach, by comparing the summaries of slots. Nothing of it is stored, and all of it is bounded.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use deltastore_model::{ContentHash, Name, StorageKey};
+use deltastore_scheduler::JobClass;
+use deltastore_store::SlotSummary;
+use derive_new::new;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::assignment::{has_parity, is_assigned};
+use super::coverage::{Coverage, Remainder};
+use super::source::{ChangeCursor, ListEncodingChanges, ListEncodings, PAGE_LENGTH, find_source};
+use super::stores::ParityStores;
+use super::upkeep::Upkeep;
+use crate::content::{ContentId, Holder};
+use crate::rpc::{Outcome, Rpc, View};
+use crate::worker::{Worker, WorkerState};
+
+/// The contents of one source in a batch.
+const BATCH_LENGTH: usize = 512;
+/// With a longer queue, a source's further changes only mark their slots.
+const QUEUE_LENGTH_MAX: usize = 16_384;
+/// The deferred contents of a source that are remembered. Once there are that many, its slots are not
+/// compared before the next poll, so an erased source costs little while it is rebuilt.
+const DEFERRED_COUNT_MAX: usize = 2048;
+/// How soon a node that keeps no parity removes that of a disk which enters service.
+const CLEAR_INTERVAL: Duration = Duration::from_secs(60);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What remains to do for one source.
+#[derive(Default)]
+struct Progress {
+    cursor: Option<ChangeCursor>,
+    /// Whether `slots` has had every slot that differed, since the last loss of stripes.
+    is_compared: bool,
+    queue: VecDeque<ContentId>,
+    deferred: BTreeSet<ContentId>,
+    slots: BTreeSet<u16>,
+    deferred_slots: BTreeSet<u16>,
+    /// Where the comparison of a slot continues.
+    scan_start: Option<ContentId>,
+    /// Slots are taken in a cycle, so that those that stay different do not keep out the others.
+    next_slot: u16,
+}
+
+impl Progress {
+    /// The changes of a journal go first: they are the likeliest to exist at only two sites.
+    fn queue_changes(&mut self, ids: impl IntoIterator<Item = ContentId>) {
+        for id in ids {
+            match self.queue.len() < QUEUE_LENGTH_MAX {
+                true => self.queue.push_front(id),
+                false => drop(self.slots.insert(id.0.get_slot())),
+            }
+        }
+    }
+
+    fn defer_content(&mut self, id: ContentId) {
+        match self.deferred.len() < DEFERRED_COUNT_MAX {
+            true => drop(self.deferred.insert(id)),
+            false => drop(self.deferred_slots.insert(id.0.get_slot())),
+        }
+    }
+
+    /// Returns the start of the next page to compare, if the queue needs one.
+    fn take_scan_start(&mut self) -> Option<ContentId> {
+        if self.queue.len() >= BATCH_LENGTH || !self.deferred_slots.is_empty() {
+            return None;
+        }
+        self.scan_start.take().or_else(|| {
+            let slot = *self.slots.range(self.next_slot..).next().or(self.slots.first())?;
+            self.slots.remove(&slot);
+            self.next_slot = slot.wrapping_add(1);
+            Some((StorageKey::create_slot_start(slot), ContentHash([0; _])))
+        })
+    }
+
+    fn has_due_work(&self) -> bool {
+        let has_slots = self.scan_start.is_some() || !self.slots.is_empty();
+        !self.queue.is_empty() || (has_slots && self.deferred_slots.is_empty())
+    }
+
+    fn is_settled(&self) -> bool {
+        !self.has_due_work() && self.deferred.is_empty() && self.deferred_slots.is_empty()
+    }
+}
+
+/// A step polls the sources if that is due, and reconciles one batch.
+#[derive(new)]
+pub(crate) struct ParityWorker {
+    rpc: Arc<Rpc>,
+    holder: Arc<Holder>,
+    stores: Arc<ParityStores>,
+    upkeep: Upkeep,
+    #[new(default)]
+    sources: BTreeMap<Name, Progress>,
+    /// The epoch, the incarnation and the disks' losses under which the sources were compared.
+    #[new(default)]
+    compared_state: Option<(u64, u64, u64)>,
+    #[new(value = "Instant::now()")]
+    next_poll_time: Instant,
+    /// The start of the last poll, if every source answered it.
+    #[new(default)]
+    complete_poll_time: Option<Instant>,
+}
+
+impl ParityWorker {
+    async fn poll_source(
+        &self,
+        view: &Arc<View>,
+        node: &Name,
+        progress: &mut Progress,
+    ) -> Outcome<()> {
+        let (mut summaries, mut cursor) = ((!progress.is_compared).then(Vec::new), None);
+        if let Some(peer) = find_source(view, node) {
+            let request = ListEncodingChanges {
+                parity_node: self.rpc.name.clone(),
+                after: progress.cursor.clone(),
+                needs_summaries: !progress.is_compared,
+            };
+            let changes = self.rpc.call_peer(view, &peer, request).await?;
+            progress.queue_changes(changes.ids);
+            (summaries, cursor) = (changes.summaries, Some(changes.cursor));
+        }
+        if let Some(summaries) = summaries {
+            let node = node.clone();
+            let compare = move |stores: &ParityStores| compare_summaries(stores, &node, summaries);
+            progress
+                .slots
+                .extend(self.stores.executor.run_job(&self.stores, false, compare).await?);
+        }
+        (progress.cursor, progress.is_compared) = (cursor, true);
+        let deferred = std::mem::take(&mut progress.deferred);
+        progress.queue_changes(deferred);
+        progress.slots.append(&mut progress.deferred_slots);
+        Ok(())
+    }
+
+    async fn poll_sources(&mut self, view: &Arc<View>) -> Outcome<()> {
+        let (start_time, stores) = (Instant::now(), &self.stores);
+        let list_nodes = |stores: &ParityStores| stores.access_all(|disk| disk.list_nodes());
+        let mut nodes =
+            BTreeSet::from_iter(stores.executor.run_job(stores, false, list_nodes).await?.concat());
+        let peers = view.get_site_peers(view.get_site()).into_iter();
+        let peers = peers.filter(|peer| !peer.is_self && has_parity(view.get_site()));
+        nodes.extend(peers.map(|peer| peer.name.clone()));
+        let mut sources = std::mem::take(&mut self.sources);
+        sources.retain(|node, _| nodes.contains(node));
+        nodes.into_iter().for_each(|node| _ = sources.entry(node).or_default());
+        let mut polls = Vec::new();
+        for (node, progress) in &mut sources {
+            polls.push(self.poll_source(view, node, progress));
+        }
+        let is_complete = join_all(polls).await.iter().all(Result::is_ok);
+        (self.sources, self.complete_poll_time) = (sources, is_complete.then_some(start_time));
+        Ok(())
+    }
+
+    /// Queues the contents of one page of a slot whose covered bytes are not their stored bytes.
+    async fn compare_page(
+        &self,
+        view: &Arc<View>,
+        node: &Name,
+        progress: &mut Progress,
+        start: ContentId,
+    ) -> Outcome<()> {
+        let is_assigned = is_assigned(view.get_site(), node, start.0.get_slot(), &view.name);
+        let stored = match find_source(view, node).filter(|_| is_assigned) {
+            Some(peer) => self.rpc.call_peer(view, &peer, ListEncodings(start)).await?,
+            None => Vec::new(),
+        };
+        let node = node.clone();
+        let list = move |stores: &ParityStores| {
+            stores.access_all(|disk| disk.list_covered_bytes(&node, start, PAGE_LENGTH))
+        };
+        let covered = self.stores.executor.run_index_job(&self.stores, list).await?;
+        let full_lists = covered.iter().chain([&stored]).filter(|list| list.len() == PAGE_LENGTH);
+        let end = full_lists.filter_map(|list| Some(list.last()?.0)).min();
+        let mut differences = BTreeMap::from_iter(stored);
+        for (id, byte_count) in covered.concat() {
+            let difference = differences.entry(id).or_default();
+            *difference = difference.wrapping_sub(byte_count);
+        }
+        differences.retain(|id, difference| *difference != 0 && end.is_none_or(|end| *id < end));
+        progress.queue.extend(differences.into_keys());
+        progress.scan_start = end;
+        Ok(())
+    }
+
+    async fn take_batch(
+        &self,
+        view: &Arc<View>,
+        node: &Name,
+        progress: &mut Progress,
+    ) -> Vec<ContentId> {
+        for _ in 0..BATCH_LENGTH {
+            let Some(start) = progress.take_scan_start() else { break };
+            if self.compare_page(view, node, progress, start).await.is_err() {
+                progress.deferred_slots.insert(start.0.get_slot());
+            }
+        }
+        let mut ids =
+            Vec::from_iter(progress.queue.drain(..progress.queue.len().min(BATCH_LENGTH)));
+        let mut distinct_ids = BTreeSet::new();
+        ids.retain(|&id| distinct_ids.insert(id));
+        ids
+    }
+
+    async fn reconcile_batch(&mut self, view: &Arc<View>) -> Outcome<()> {
+        let (mut sources, mut takes) = (std::mem::take(&mut self.sources), Vec::new());
+        let this = &*self;
+        for (node, progress) in &mut sources {
+            takes.push(async move { (node.clone(), this.take_batch(view, node, progress).await) });
+        }
+        let mut lists = BTreeMap::from_iter(join_all(takes).await);
+        lists.retain(|_, ids| !ids.is_empty());
+        self.sources = sources;
+        if lists.is_empty() {
+            return Ok(());
+        }
+        let outcome = Coverage::new(&self.rpc, view, &self.stores).reconcile_items(&lists).await;
+        let items = lists.iter().flat_map(|(node, ids)| ids.iter().map(|&id| (node.clone(), id)));
+        let failure = outcome.as_ref().err().cloned();
+        let remainder = outcome
+            .unwrap_or_else(|_| Remainder { deferred: items.collect(), ..Default::default() });
+        if let Some((node, (_, hash))) = remainder.deferred.first() {
+            tracing::debug!(count = remainder.deferred.len(), %node, %hash, "parity waits for contents");
+        }
+        for (node, id) in remainder.continued {
+            self.sources.entry(node).or_default().queue.push_back(id);
+        }
+        for (node, id) in remainder.deferred {
+            self.sources.entry(node).or_default().defer_content(id);
+        }
+        failure.map_or(Ok(()), Err)
+    }
+
+    fn read_state(&self, view: &View) -> (u64, u64, u64) {
+        let set = self.stores.store.get_set();
+        let loss_count = set.disks.iter().map(|disk| disk.parity.get_loss_count()).sum();
+        (view.get_epoch(), self.holder.get_incarnation(), loss_count)
+    }
+}
+
+/// Returns the slots in which the pieces that are covered for `node` do not sum up to `summaries`.
+fn compare_summaries(
+    stores: &ParityStores,
+    node: &Name,
+    summaries: Vec<(u16, SlotSummary)>,
+) -> Outcome<Vec<u16>> {
+    let mut differences = BTreeMap::from_iter(summaries);
+    for (slot, covered) in stores.access_all(|disk| disk.summarize_slots(node))?.concat() {
+        let SlotSummary { digest, stored_bytes } = differences.entry(slot).or_default();
+        *digest = digest.wrapping_sub(covered.digest);
+        *stored_bytes = stored_bytes.wrapping_sub(covered.stored_bytes);
+    }
+    differences.retain(|_, difference| *difference != SlotSummary::default());
+    Ok(differences.into_keys().collect())
+}
+
+impl Worker for ParityWorker {
+    const NAME: &str = "parity";
+    const CLASS: JobClass = JobClass::Maintenance;
+
+    async fn run_step(&mut self) -> Outcome<WorkerState> {
+        let Some(interval) = self.stores.interval else {
+            self.next_poll_time = Instant::now() + CLEAR_INTERVAL;
+            let clear = |stores: &ParityStores| stores.access_all(|disk| disk.clear());
+            self.stores.executor.run_job(&self.stores, false, clear).await?;
+            return Ok(WorkerState::Idle);
+        };
+        self.stores.maintain_disks().await;
+        let view = &self.rpc.get_view();
+        if Instant::now() >= self.next_poll_time {
+            for piece in self.upkeep.run_round(&self.stores, view).await {
+                self.sources.entry(piece.node).or_default().defer_content(piece.encoding.get_id());
+            }
+            let state = Some(self.read_state(view));
+            if std::mem::replace(&mut self.compared_state, state) != state {
+                self.sources.values_mut().for_each(|progress| progress.is_compared = false);
+            }
+            self.next_poll_time = Instant::now() + interval;
+            self.poll_sources(view).await?;
+        }
+        let has_work = self.sources.values().any(Progress::has_due_work);
+        self.reconcile_batch(view).await?;
+        if self.compared_state == Some(self.read_state(&self.rpc.get_view()))
+            && self.sources.values().all(Progress::is_settled)
+            && let Some(time) = self.complete_poll_time
+        {
+            *self.stores.covered_time.lock() = Some(time);
+        }
+        Ok(if has_work { WorkerState::Busy } else { WorkerState::Idle })
+    }
+
+    async fn wait_for_work(&mut self) {
+        sleep_until(self.next_poll_time).await;
+    }
+
+    async fn wait_to_retry(&mut self) {
+        sleep(RETRY_DELAY).await;
+    }
+}
