@@ -95,6 +95,7 @@ async def main() -> None:
     binary, node_count, site_count, workload, interval_s = sys.argv[1:]
     os.environ["DELTASTORE_BIN"] = binary
     options = ["--set", f"settings.parity_interval_s={interval_s}"]
+    options += ["--set", "settings.spare_bytes_max=0"]
     options += ["--set", "settings.content_cache_bytes=0", "--set", "worker_thread_count=2"]
     async with open_dev(*options, sites=int(site_count), nodes=int(node_count)) as cluster:
         await cluster.wait_until_converged(TIMEOUT_S)
@@ -122,7 +123,6 @@ async def main() -> None:
             for version in versions[:: max(1, len(versions) // 2000)]:
                 await site[0].client.check_version(version)
             print(f"one erased node a site: {await cluster.sum_status_field('lost_count')} lost")
-        (cluster.directory / "output.log").write_text("")
 
 
 if __name__ == "__main__":

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::inspection::{Problem, copy_disk};
 use crate::purges::{ContentId, get_content_id};
-use crate::random::{draw_item, draw_ms};
+use crate::random::{draw_bool, draw_item, draw_ms};
 use crate::verdict::{Checker, count_event};
 use crate::world::{Machine, World};
 
@@ -146,15 +146,22 @@ impl World {
         .await;
     }
 
-    /// Erases a random node of each active site at once, if all of them have parity.
-    pub async fn erase_node_at_every_site(&self) {
+    /// Erases a random node of each active site at once, if all of them have parity. One site may lose all.
+    async fn erase_node_at_every_site(&self) {
         let sites = self.list_sites(|state| state == SiteState::Active);
         if !sites.iter().all(|site| self.expects_parity(site)) {
             return;
         }
         count_event("nodes erased at every site at once");
         self.mark_disk_fault();
-        sites.iter().for_each(|site| draw_item(&self.list_site_machines(site)).replace_disk());
+        let erased_site = draw_bool(0.3).then(|| draw_item(&sites));
+        for site in &sites {
+            let machines = self.list_site_machines(site);
+            match erased_site.as_ref() == Some(site) {
+                true => machines.iter().for_each(|machine| machine.replace_disk()),
+                false => draw_item(&machines).replace_disk(),
+            }
+        }
         self.wait_until_settled().await;
         self.mark_disk_fault();
     }

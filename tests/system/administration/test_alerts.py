@@ -119,6 +119,13 @@ def test_each_kind_of_disk_has_its_space_alert(
     check_firing_alerts(tmp_path, samples, expected)
 
 
+@pytest.mark.parametrize(
+    ("lag_s", "expected"), [(3600, []), (90_000, ['alertname="DeltastoreParityLag",instance="a1"'])]
+)
+def test_parity_that_is_a_day_behind_has_an_alert(tmp_path, lag_s, expected):
+    check_firing_alerts(tmp_path, {'parity_lag_seconds{instance="a1"}': lag_s}, expected)
+
+
 async def test_each_fault_fires_its_alert_and_no_other(tmp_path):
     settings = ("--set=scrub_interval_s=1", "--set=content_cache_bytes=0")
     async with open_dev(*settings, sites=4) as cluster:

@@ -98,7 +98,7 @@ pub(crate) struct ParityWorker {
     upkeep: Upkeep,
     #[new(default)]
     sources: BTreeMap<Name, Progress>,
-    /// The epoch, the incarnation and the disks' losses under which the sources were compared.
+    /// The epoch, the incarnation and the loss digest under which the sources were compared.
     #[new(default)]
     compared_state: Option<(u64, u64, u64)>,
     #[new(value = "Instant::now()")]
@@ -240,9 +240,7 @@ impl ParityWorker {
     }
 
     fn read_state(&self, view: &View) -> (u64, u64, u64) {
-        let set = self.stores.store.get_set();
-        let loss_count = set.disks.iter().map(|disk| disk.parity.get_loss_count()).sum();
-        (view.get_epoch(), self.holder.get_incarnation(), loss_count)
+        (view.get_epoch(), self.holder.get_incarnation(), self.stores.compute_loss_digest())
     }
 }
 
@@ -288,11 +286,12 @@ impl Worker for ParityWorker {
         }
         let has_work = self.sources.values().any(Progress::has_due_work);
         self.reconcile_batch(view).await?;
-        if self.compared_state == Some(self.read_state(&self.rpc.get_view()))
+        let state @ (_, _, loss_digest) = self.read_state(&self.rpc.get_view());
+        if self.compared_state == Some(state)
             && self.sources.values().all(Progress::is_settled)
             && let Some(time) = self.complete_poll_time
         {
-            *self.stores.covered_time.lock() = Some(time);
+            *self.stores.coverage.lock() = Some((time, loss_digest));
         }
         Ok(if has_work { WorkerState::Busy } else { WorkerState::Idle })
     }

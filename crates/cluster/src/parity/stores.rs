@@ -27,9 +27,9 @@ pub(crate) struct ParityStores {
     pub(super) purged: Arc<PurgedContents>,
     /// The pause between two polls of the other nodes, or `None` if this node keeps no parity.
     pub(super) interval: Option<Duration>,
-    /// This node covers all that its sources had stored at this time.
+    /// This node covers all that its sources had stored at this time, while the loss digest is this one.
     #[new(default)]
-    pub(super) covered_time: Mutex<Option<Instant>>,
+    pub(super) coverage: Mutex<Option<(Instant, u64)>>,
     #[new(value = "Instant::now()")]
     start_time: Instant,
 }
@@ -42,7 +42,17 @@ impl ParityStores {
     /// Returns an upper bound of the age of what this node has yet to cover, or else its uptime.
     pub fn get_lag(&self, view: &View) -> Option<Duration> {
         self.interval.filter(|_| has_parity(view.get_site()))?;
-        Some(self.covered_time.lock().unwrap_or(self.start_time).elapsed())
+        let coverage =
+            self.coverage.lock().filter(|&(_, digest)| digest == self.compute_loss_digest());
+        Some(coverage.map_or(self.start_time, |(time, _)| time).elapsed())
+    }
+
+    /// Returns a value that changes when a disk loses stripes, or enters or leaves service.
+    pub(super) fn compute_loss_digest(&self) -> u64 {
+        let set = self.store.get_set();
+        let values =
+            set.disks.iter().flat_map(|disk| [disk.id.unwrap_or(0), disk.parity.get_loss_count()]);
+        values.fold(0, u64::wrapping_add)
     }
 
     /// Returns the results of `operation` on the parity of each disk. It runs on this thread.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use deltastore_cluster::Settings;
 use deltastore_model::api::StatusReply;
 use deltastore_model::{ErrorCode, FilePath, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in};
@@ -72,6 +73,17 @@ fn find_owner(world: &World, site: &str, version: &Version) -> Arc<Machine> {
     world.get_machine(&layout.find_site(site).unwrap().get_owner(version.entry.storage_key).name)
 }
 
+/// Restarts all nodes without spare copies, which would serve some reads and yield their space first.
+async fn restart_nodes(world: &World, configure: impl FnOnce(&mut Settings)) {
+    world.update_settings(|settings| settings.spare_bytes_max = 0);
+    world.update_settings(configure);
+    let sites = world.get_layout().sites.clone();
+    let machines = sites.iter().flat_map(|site| world.list_site_machines(&site.name));
+    machines.for_each(|machine| machine.disk.close_handles());
+    sleep_ms(1000).await;
+    world.wait_until_settled().await;
+}
+
 async fn rebuild_without_wan(world: &World, machine: &Machine) {
     let _block = block_remote_contents(world);
     world.mark_disk_fault();
@@ -83,6 +95,7 @@ async fn rebuild_without_wan(world: &World, machine: &Machine) {
 #[test]
 fn owners_of_a_file_are_erased_at_every_site_a_minute_after_its_save() {
     check_scenario(&[4, 3, 3], async |world| {
+        restart_nodes(world, |_| {}).await;
         let sizes = [2_300_000, 1 << 20].into_iter().chain((0..8).map(|_| draw_in(100..9000)));
         let versions = save_files(world, sizes.map(draw_bytes)).await;
         sleep_ms(MINUTE_MS - 2000).await;
@@ -177,10 +190,7 @@ fn stripes_of_an_erased_node_outlast_a_rebuild_that_cannot_begin() {
 fn recompression_at_the_other_nodes_leaves_a_node_decodable_before_the_stripes_follow() {
     check_scenario(&[3, 1], async |world| {
         // A compaction of these few contents would count as rewritten bytes too.
-        world.update_settings(|settings| settings.segment_bytes = 256 << 20);
-        world.list_site_machines("a").iter().for_each(|machine| machine.disk.close_handles());
-        sleep_ms(1000).await;
-        world.wait_until_settled().await;
+        restart_nodes(world, |settings| settings.segment_bytes = 256 << 20).await;
         let versions = save_files(world, (0..9).map(|_| draw_text())).await;
         world.wait_until_covered().await;
         let stored_bytes = sum_statuses(world, "a", |status| status.content_bytes);
@@ -276,13 +286,11 @@ fn sum_sizes(versions: &[Version], machine: &Machine, world: &World) -> u64 {
 #[test]
 fn saves_take_the_space_of_parity() {
     check_scenario(&[3, 1], async |world| {
-        world.update_settings(|settings| {
-            (settings.inline_bytes_max, settings.segment_bytes) = (700, 32 << 10)
-        });
+        let configure = |settings: &mut Settings| {
+            (settings.inline_bytes_max, settings.segment_bytes) = (700, 32 << 10);
+        };
+        restart_nodes(world, configure).await;
         let machines = world.list_site_machines("a");
-        machines.iter().for_each(|machine| machine.disk.close_handles());
-        sleep_ms(1000).await;
-        world.wait_until_settled().await;
         save_files(world, (0..24).map(|_| draw_bytes(60_000))).await;
         world.wait_until_covered().await;
         let parity_bytes = sum_statuses(world, "a", |status| status.parity_bytes);

@@ -12,7 +12,7 @@ use crate::Result;
 use crate::log::ScanItem;
 
 /// A compaction starts once all garbage exceeds the live bytes divided by this.
-const GARBAGE_DIVISOR: u64 = 4;
+const GARBAGE_DIVISOR: u64 = 8;
 /// It also needs the configured segment length divided by this, so that a short log stays as it is.
 const SEGMENT_GARBAGE_DIVISOR: u64 = 256;
 const STEP_BYTES: u64 = 4 << 20;

@@ -84,6 +84,12 @@ pub(super) fn has_purged_member(members: &[Member], is_purged: PurgeFilter) -> b
 /// Adds `bytes` to `parity`, or removes them from it. The shorter of the two is padded with zeros.
 pub fn xor_into(parity: &mut Vec<u8>, bytes: &[u8]) {
     let (shared, rest) = bytes.split_at(bytes.len().min(parity.len()));
-    parity.iter_mut().zip(shared).for_each(|(target, source)| *target ^= source);
+    // Words keep this fast where the compiler does not vectorize it.
+    let ((targets, target_tail), (sources, source_tail)) =
+        (parity[..shared.len()].as_chunks_mut(), shared.as_chunks());
+    for (target, source) in targets.iter_mut().zip(sources) {
+        *target = (u128::from_ne_bytes(*target) ^ u128::from_ne_bytes(*source)).to_ne_bytes();
+    }
+    target_tail.iter_mut().zip(source_tail).for_each(|(target, source)| *target ^= source);
     parity.extend_from_slice(rest);
 }
