@@ -12,10 +12,11 @@ use crate::support::*;
 fn change_whose_contents_build_on_each_other_takes_one_round_trip() {
     check_scenario(&[3, 3], async |world| {
         let (versions, mut content) = save_history(world, "a1", 1).await;
-        world.set_wan_delay_ms(200);
+        // One round trip is longer than the stalls that the simulation gives a few jobs.
+        world.fix_wan_delay_ms(400);
         sleep_ms(10_000).await;
         // The cluster's first save with a named base also stores the secret of change ids.
-        for (directory, duration_ms_max) in [("first", u128::MAX), ("second", 800)] {
+        for (directory, duration_ms_max) in [("first", u128::MAX), ("second", 1600)] {
             let create_entry = |index: usize| {
                 content[index * 1000..][..8].copy_from_slice(&draw_bytes(8));
                 let path = FilePath::parse(&format!("depot/{directory}/{index}")).unwrap();
@@ -29,7 +30,7 @@ fn change_whose_contents_build_on_each_other_takes_one_round_trip() {
                 world.create_intent_with(entries, IntentOptions { bases, ..Default::default() });
             let start_time = get_elapsed_time();
             world.save_intent(&world.get_machine("a1"), &intent, true).await.unwrap();
-            // A round trip takes 400 to 600 ms.
+            // Two round trips take 1,600 ms.
             let duration_ms = (get_elapsed_time() - start_time).as_millis();
             assert!(duration_ms < duration_ms_max, "duration_ms={duration_ms}");
         }
