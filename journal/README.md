@@ -61,6 +61,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Large pushes go to one site first](decisions/one-site-first.md)
 - [One stream for a save](decisions/one-stream.md)
 - [Overload: shed on the backlog, not on the requests in progress](decisions/overload.md)
+- [Parity inside a site](decisions/parity.md)
 - [The number that a sync reports](decisions/poll-number.md)
 - [A caching proxy that shares what equal rights may read](decisions/proxy.md)
 - [What an unattended purge selects](decisions/purge-selection.md)
