@@ -31,6 +31,11 @@ No index leads from a path to its shelves. `purge` reads the entries of all shel
 It is `cherry-pick` with the shelf's parents as the base. The merge normally records the version that it wrote as the file's source, and the next save would then have stored a copy of a reserved path.
 Keeping that source and dropping it in `save` would have exposed it to `status`, `mv` and the search for lost versions, so the write drops it.
 That lost the mode on a volume without executable bits, because the state kept a mode only beside a source. It now keeps the mode of the last write.
+Without a source, a new file at the old path of a rename also looked like an edit, which made the rename a copy. Such a write now marks its path as vacated.
+
+A tester found two more faults. A copy got its source under the folded path, and was saved in lower case. And a killed `unshelve` could not be repeated if it had written one link of a chain or swap of renames,
+because no merge can tell which file such a path has. The repetition now first reverts those paths if they have exactly the shelved contents.
+Of about 380 kill points in 24 random shelves, 5 still end with status 1 and name a file to `revert`. They were not analysed; a chain with a file that has changed since the shelf has such an outcome. A record of the running merge would close that.
 
 ## Measurements
 

@@ -15,6 +15,7 @@ async def test_shelf_publishes_nothing_and_another_user_saves_the_same_history(t
         admin = cluster.nodes[0].client
         ann = await join_project(cluster.nodes[0], tmp_path, "ann")
         names = ("old.txt", "gone.txt", "left", "right", "run.sh", "case.txt", "template")
+        names += ("reused",)
         await ann.save_files({name: name.encode() + TEXT for name in names} | {"model": MODEL})
         await cluster.wait_until_converged()
         bob = await join_project(cluster.nodes[1], tmp_path, "bob")
@@ -27,11 +28,14 @@ async def test_shelf_publishes_nothing_and_another_user_saves_the_same_history(t
             ("right", "left"),
             ("spare", "right"),
             ("case.txt", "CASE.txt"),
+            ("reused", "former"),
         ]:
             await ann.run_command("mv", source, destination)
-        await ann.run_command("cp", "template", "copy")
+        await ann.run_command("cp", "template", "Copies/Copy")
         await ann.run_command("rm", "gone.txt")
-        ann.write_files({"model": MODEL + b"edit", "added": b"new", "empty": b""})
+        ann.write_files(
+            {"model": MODEL + b"edit", "added": b"new", "empty": b"", "reused": b"other"}
+        )
         ann.write_files({"moved/new.txt": b"old.txt" + edit_line(TEXT, 3, b"edited")})
         (ann.root / "run.sh").chmod(0o755)
         (ann.root / "link").symlink_to("model")

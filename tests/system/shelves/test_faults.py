@@ -108,3 +108,21 @@ async def test_restore_keeps_shelves_their_names_and_their_deletions(tmp_path):
         assert build.read_files() == ann.read_files()
         assert (await run_cli(restored, "verify"))["failures"] == []
         assert await build.shelve_files("new") == name[:-1] + "4"
+
+
+async def test_unshelve_completes_chains_of_renames_that_a_failure_has_left_in_part(tmp_path):
+    async with open_dev() as cluster:
+        ann = await join_project(cluster.nodes[0], tmp_path, "ann")
+        await ann.save_files({"a": b"first", "b": b"second", "c": b"third"})
+        bob = await join_project(cluster.nodes[0], tmp_path, "bob")
+        for source, destination in (("b", "d"), ("a", "b"), ("c", "e")):
+            await ann.run_command("mv", source, destination)
+        ann.write_files({"c": b"reused"})
+        name = await ann.shelve_files()
+        # A file that a program has open for writing is not replaced.
+        with (bob.root / "b").open("ab"), (bob.root / "c").open("ab"):
+            report = await bob.run_command("unshelve", name, expected_status=1)
+        assert report["files"] and report["failures"]
+        await bob.run_command("unshelve", name)
+        assert bob.read_files() == ann.read_files()
+        assert await bob.list_unsaved_changes() == await ann.list_unsaved_changes()

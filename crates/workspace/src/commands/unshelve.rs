@@ -3,7 +3,7 @@
 //! The base is the shelf's parents. A working file keeps its own parent, and no state refers to the
 //! shelf, so the result is ordinary unsaved work.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use deltastore_client::{Error, Result, Shelf, ShelvedFile, Version};
 use deltastore_model::{Origin, fold_path};
@@ -11,12 +11,14 @@ use deltastore_model::{Origin, fold_path};
 use crate::commands::executor::commit_files;
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{MergeOutcome, merge_into_workspace};
-use crate::commands::observe::{load_constraints, observe_keys};
+use crate::commands::observe::{expand_selection, load_constraints, observe_files, observe_keys};
 use crate::commands::pick::locate_files;
+use crate::commands::restore::revert_files;
 use crate::commands::save::submit::record_stored_save;
 use crate::plan::WorkingFile;
 use crate::plan::merge::sides::{FileSides, SavedFile, pair_files};
 use crate::plan::merge::{MergeOptions, PickPolicy};
+use crate::plan::spelling::{get_name, has_same_case};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::report::{DifferenceKind, SyncReport, UnshelveReport};
@@ -53,9 +55,14 @@ fn list_applied_files<'a>(
     workspace: &Workspace,
     files: impl Iterator<Item = &'a ShelvedFile>,
 ) -> Result<Vec<(&'a ShelvedFile, WorkingFile)>> {
-    let (files, keys): (Vec<_>, Vec<_>) =
-        files.map(|file| (file, workspace.prefix.get_key(&file.version.path))).unzip();
-    let pairs = files.into_iter().zip(observe_keys(workspace, keys.iter().map(String::as_str))?);
+    let files = Vec::from_iter(files);
+    let find_state = |file: &&ShelvedFile| {
+        let path = workspace.prefix.get_relative_path(&file.version.path);
+        let key = fold_path(path);
+        workspace.state.find_file(&key, path).map(|state| (key, state))
+    };
+    let states = files.iter().map(find_state).collect::<Result<_>>()?;
+    let pairs = files.into_iter().zip(observe_files(workspace, states)?);
     Ok(pairs.filter(|(f, w)| w.get_value() == FileValue::from_version(&f.version)).collect())
 }
 
@@ -81,6 +88,56 @@ fn record_sources(workspace: &mut Workspace, files: &[&ShelvedFile]) -> Result<(
     if states.is_empty() { Ok(()) } else { commit_files(workspace, states) }
 }
 
+/// Reverts the chains and swaps of renames that an interrupted run has applied in part, since no merge
+/// can tell which file such a path has. It drops only contents that the shelf has.
+async fn revert_partial_chains(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    sides: &[FileSides],
+) -> Result<()> {
+    let moving =
+        Vec::from_iter(sides.iter().filter(|file| file.is_renamed() || file.base.is_none()));
+    let old_keys =
+        HashSet::<_>::from_iter(moving.iter().flat_map(|f| &f.base).map(SavedFile::get_key));
+    let arrivals = moving.iter().flat_map(|file| &file.theirs);
+    let arrivals = HashMap::<_, _>::from_iter(arrivals.map(|new| (new.get_key(), new)));
+    let mut keys = BTreeSet::new();
+    for FileSides { base, theirs, .. } in moving {
+        let own_keys = base.iter().chain(theirs).map(SavedFile::get_key);
+        if own_keys.clone().any(|key| old_keys.contains(key) && arrivals.contains_key(key)) {
+            keys.extend(own_keys);
+        }
+    }
+    let mut files = observe_keys(workspace, keys.iter().copied())?;
+    let is_applied = |working: &WorkingFile| {
+        working.get_value() == arrivals.get(&*working.key).map(|new| new.value)
+    };
+    let has_new_name = |WorkingFile { key, local, .. }: &WorkingFile| {
+        let pair = local.as_ref().zip(arrivals.get(&**key));
+        pair.is_none_or(|(local, new)| {
+            has_same_case(get_name(&local.location), get_name(new.path.as_str()))
+        })
+    };
+    let is_complete = files.iter().all(|working| is_applied(working) && has_new_name(working));
+    files.retain(WorkingFile::has_unsaved_work);
+    if is_complete || files.is_empty() || !files.iter().all(is_applied) {
+        return Ok(());
+    }
+    let chains = Selection::from_iter(keys.into_iter().map(String::from));
+    // `revert` would also select the files below a path, and the other path of any rename.
+    for WorkingFile { key, .. } in &files {
+        if !workspace.state.list_keys(&format!("{key}/"))?.is_empty() {
+            return Ok(());
+        }
+    }
+    let unsaved = Selection::from_iter(files.into_iter().map(|working| working.key));
+    let reverted = expand_selection(workspace, &unsaved)?;
+    if reverted.list_roots().all(|key| chains.names_path(key)) {
+        revert_files(workspace, depot, &unsaved).await?;
+    }
+    Ok(())
+}
+
 async fn merge_shelf(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -90,6 +147,7 @@ async fn merge_shelf(
 ) -> Result<UnshelveReport> {
     depot.cluster.keep_signatures();
     let mut sides = pair_sides(&workspace.prefix, files, selection);
+    revert_partial_chains(workspace, depot, &sides).await?;
     let mut constraints = load_constraints(workspace)?;
     if skips_locks {
         constraints.pins = Default::default();

@@ -110,6 +110,10 @@ impl WorkingMerge {
             {
                 // As a merge, the file of another branch would take the id of the one that it replaces.
                 source.relation = Relation::Copy;
+            } else if write.target.source.is_none() && write.local.is_some() {
+                // Without a source, only this tells a new file from an edit of the one that leaves.
+                write.target.is_removed |=
+                    file.theirs.as_ref().is_some_and(|theirs| theirs.source.path.is_shelf_path());
             }
             match removal {
                 Some(removal) => plan.add_rename(removal, write),
