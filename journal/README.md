@@ -78,6 +78,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Shelves](decisions/shelves.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Rebuilding an erased site](decisions/site-rebuild.md)
+- [The fixed cost of a small save and sync](decisions/small-commands.md)
 - [Batches of small files](decisions/small-file-batches.md)
 - [Rebuilding small contents](decisions/small-rebuild.md)
 - [Edits that an editor wrote from a replaced version](decisions/stale-editor-buffers.md)

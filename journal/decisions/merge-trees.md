@@ -100,7 +100,7 @@ A file that `undo` brings back at a path which another leaves is a `copy` with a
 
 Two seeds in seven of the model begin with 40 steps whose origins the cluster drops. The other seeds that only rename and merge check that each file keeps one id.
 It did not in 4 of about 16,000 such seeds, without any loss. In one, a sync had given the old path an equal version, which `save` now takes as the source. In three, the file was renamed or merged concurrently, and the old path
-had a newer parent by the time of the save. That rename is still stored as a copy with a new id, and the check allows it. `merge` as its origin would keep the id, but also give it to a file that the user has put back.
+had a newer parent by the time of the save. That rename was stored as a copy with a new id, and [is now a merge](../bugs/workspace/rename-gets-new-file-id.md).
 
 ## Persistent settings
 
@@ -113,3 +113,31 @@ had a newer parent by the time of the save. That rename is still stored as a cop
 
 One record for all pending work was the plan. But a save or a lock request with an unknown outcome stays pending while later commands write files, so the record would have three independent parts,
 and each `sync` would rewrite a pending save of up to 100,000 entries. `PENDING_TRANSFER`, `REPLACED_HEAD`, `PENDING_CHECKS` and `CONCURRENT_DELETIONS` outlive the states of their files, and stay too.
+
+## Why the redesign stops here
+
+The aim was 14,000 lines, with `sync`, `revert` and `resolve` on the merge and one record of pending work. The crate has 27,750, of which 1,330 are tests.
+
+| part | lines | | part | lines |
+|---|--:|---|---|--:|
+| working copy | 3,570 | | `sync` | 2,330 |
+| state and its migration | 3,210 | | `resolve` | 2,280 |
+| merges, picks and shelves | 2,990 | | locks | 1,510 |
+| `save` | 2,470 | | stale edits; lost versions | 1,040; 820 |
+| executor; remote | 1,240; 1,180 | | all else | 3,770 |
+
+The counts go by file names. Deleting all of `sync` and `resolve` would leave 23,000, so no merge reaches the aim. The review's estimate also dropped the check for stale edits and the detection of restores, which the design kept.
+
+To find the heuristics that ids have made unnecessary, `experiments/workspace-heuristics` turns each of 20 off. They ran against the model's scripts, 94 tests of the command line and 1,500 seeds of both random tests.
+
+| result | heuristics | decision |
+|---|---|---|
+| A test or a seed fails. | 8: undos across renames (2), unedited heads, moves by other programs (2), an interrupted `resolve --into`, deletions beside an equal head (2) | They stay. Most concern unsaved work, which has no id yet. |
+| Nothing fails, and the worst effect is a false overlap in a history without origins. | equal ancestors | Deleted. |
+| Nothing fails, because few tests lack origins. | `infer_replacement`, `may_be_reused`, two rules of `trace_version` | They stay for the histories of 0.3.1. `may_be_reused` now reads only versions without an origin. |
+| Nothing fails in so few seeds. | 7 | They stay: each was added for a fault, and earlier faults showed in as few as 1 seed of 55,000. |
+
+All twelve that passed have about 100 lines together. What did go is the second way to read a numbered tree: `get_tree`, `get_heads_at` and `Depot::read_tree`.
+
+`resolve --into` was also redesigned, on paper, as a copy at the server and then a sync, so that the pending save is its only record. An unsaved edit still needs the move, a kill between the two steps leaves a colleague's
+file as the user's choice, and a destination with a conflict has no working file. Repairing those cost about the 110 lines that it deleted.

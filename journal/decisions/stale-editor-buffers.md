@@ -176,3 +176,29 @@ So the shingles stay. The rule for lines now also fires if at least half of the 
 
 Each command used to maintain the candidates in the file's state, with a pseudo-version for what it wrote and a table for renames; most bugs were a command that forgot. Now the executor writes one `Replacement` record for each file that it replaces:
 the three latest versions and the oldest, and what it wrote. A file is stale only if it lacks the change to both that and its parent. The record of a file of up to 1 MiB lasts for four saved edits, because one may be another program's.
+
+## The cost of the check
+
+The standard load passes `--trust-parents`, which hid that the ordinary first save after a sync took three times as long. `experiments/stale-buffers/measure_cost.py` saves the third version of each of the 13
+real-size files. One run of development builds, without a WAN, at a load average above 100; the workspace had saved the first version itself.
+
+| wall s; client CPU s | `--trust-parents` | before | now |
+|---|---|---|---|
+| mean of 13 | 0.33; 0.31 | 1.12; 1.23 | 0.67; 0.87 |
+| zip, 32 MB | 0.25; 0.25 | 0.93; 1.37 | 0.39; 0.52 |
+| TGA, 50 MB | 0.33; 0.18 | 0.84; 0.86 | 0.44; 0.56 |
+| compressed `.blend`, 11 MB | 0.25; 0.25 | 2.31; 1.65 | 1.07; 1.32 |
+| FBX, 28 MB | 0.46; 0.74 | 1.48; 2.60 | 1.25; 2.24 |
+| PNG, 21 MB | 0.45; 0.56 | 1.20; 1.20 | 1.11; 1.27 |
+
+| change | its gain alone |
+|---|---|
+| Cached versions are hashed and read in place, concurrently, instead of copied. | 0.05 to 0.4 CPU s for a plain file |
+| Raw chunks are compared before any stream is decoded. They acquit an edit that has some of the newer version and none of the older. | 0.7 to 0.8 CPU s for zip and TIFF, and 1.6 for EXR, with the row above. PNG and FBX gained nothing, and pay 0.2. |
+| A sync moves a replaced version that the workspace saved into `.deltastore/cache/`. No cache had it, so a node computed a backward delta. | 0.3 to 0.6 s of waiting, in traces of three files |
+| The chunks of a decompressed file follow its larger size. | not timed alone |
+
+With and without the raw comparison, `measure_descent` gave the same counts: 1 false alarm of 78 and 9 misses of 156 in the compressed real-size files, and 128 of 1,253 and 626 of 2,506 in the corpus.
+
+**The check still doubles that save.** It reads and chunks three files. The search for boundaries takes 0.4 to 0.9 ns a byte in a release build, and a version in 16-bit lanes was no faster.
+Noisy formats also sort three million shingles. Two ways remain, neither built: upload during the check and commit after it, or compare the ranges of the synced delta with those of the uploaded one.

@@ -43,7 +43,7 @@ pub use self::selection::Selection;
 pub use self::state::file::{FileMode, FileState, FileValue};
 pub use self::state::pins::Pin;
 pub use self::state::setting::PatternFile;
-pub use self::state::{PageFile, StateFile};
+pub use self::state::{PageFile, PendingSync, StateFile};
 pub use self::working_copy::ignore::check_patterns;
 pub use self::working_copy::{
     Entry, Hasher, Installation, Kind, LocalFile, ReadWatch, WorkingCopy,

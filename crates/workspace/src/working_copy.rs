@@ -23,6 +23,7 @@ use rayon::prelude::*;
 use crate::names::is_marker;
 use crate::paths::{list_ancestors, split_path};
 use crate::report::LateWrite;
+use crate::state::PendingSync;
 use crate::state::file::{FileMode, FileState, FileValue};
 use crate::working_copy::locator::Locator;
 
@@ -194,9 +195,13 @@ pub trait WorkingCopy: Send + Sync {
     fn create_temporary_directory(&self, directory: &Path) -> Result<()>;
     fn write_temporary_file(&self, path: &Path, bytes: &[u8]) -> Result<()>;
     fn remove_temporary_directory(&self, directory: &Path);
-    /// Makes each temporary file durable, and then renames it into place. Returns, for each, metadata
-    /// that any later write changes.
-    fn install_files(&self, installations: &[&Installation]) -> Vec<Result<Option<FileStat>>>;
+    /// Makes each temporary file durable, waits for `intentions`, and then renames it into place. Returns,
+    /// for each, metadata that any later write changes.
+    fn install_files(
+        &self,
+        installations: &[&Installation],
+        intentions: &PendingSync,
+    ) -> Vec<Result<Option<FileStat>>>;
     /// Makes the changes to the entries of the directories `locations` durable.
     fn sync_directories(&self, locations: Vec<String>) -> Result<()>;
     /// Makes durable what other programs have done to the files `locations`: writes, renames and

@@ -101,7 +101,7 @@ fn record_replaced_spellings(workspace: &mut Workspace, plan: &Plan) -> Result<(
 }
 
 /// Commits `plan.update`, and what `recover_writes` needs to know of the writes.
-/// If no working file changes before the first download ends, the sync of that runs beside it.
+/// If the writes only install downloads, its sync runs beside those.
 fn commit_intentions(workspace: &mut Workspace, plan: &mut Plan) -> Result<PendingSync> {
     let mut update = std::mem::take(&mut plan.update);
     let written = plan.writes.iter().filter(|write| write.value.is_some());

@@ -24,6 +24,7 @@ use self::platform::{Capabilities, Directory};
 use crate::names::{STATE_DIRECTORY, is_marker};
 use crate::paths::{join_path, list_ancestors, split_path};
 use crate::report::LateWrite;
+use crate::state::PendingSync;
 use crate::state::file::{FileMode, FileState};
 use crate::working_copy::disk::inspect::Clock;
 use crate::working_copy::disk::replace::StagedFile;
@@ -337,7 +338,11 @@ impl WorkingCopy for Disk {
 
     /// A rename may reach the disk before the bytes of the renamed file. After a power loss, the
     /// truncated working file would look like an edit, and the next save would store it.
-    fn install_files(&self, installations: &[&Installation]) -> Vec<Result<Option<FileStat>>> {
+    fn install_files(
+        &self,
+        installations: &[&Installation],
+        intentions: &PendingSync,
+    ) -> Vec<Result<Option<FileStat>>> {
         let staged = map_in_parallel(installations.to_vec(), |installation| {
             let Installation { temporary_path, location, mode, .. } = installation;
             let staged =
@@ -348,6 +353,9 @@ impl WorkingCopy for Disk {
         let synced = durability::map_syncs(staged, |(installation, staged)| {
             (installation, staged.and_then(|staged| staged.sync_content().map(|()| staged)))
         });
+        if let Err(error) = intentions.wait_until_durable() {
+            return vec![Err(error); installations.len()];
+        }
         // Opening a deep directory costs more than adding a small file to it.
         let (mut groups, mut open_groups) = (Vec::<Vec<_>>::new(), HashMap::new());
         for (index, (installation, staged)) in synced.into_iter().enumerate() {

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use deltastore_client::{FileStat, Result};
 use parking_lot::Mutex;
 
+use crate::state::PendingSync;
 use crate::working_copy::{Installation, WorkingCopy};
 
 /// A batch ends at either limit. They bound the extra disk space, and what an interruption repeats.
@@ -21,14 +22,19 @@ struct Batch {
 pub struct Installer {
     files: Arc<dyn WorkingCopy>,
     installations: Vec<Installation>,
+    intentions: PendingSync,
     results: Vec<OnceLock<Result<Option<FileStat>>>>,
     batch: Mutex<Batch>,
 }
 
 impl Installer {
-    pub fn new(files: Arc<dyn WorkingCopy>, installations: Vec<Installation>) -> Self {
+    pub fn new(
+        files: Arc<dyn WorkingCopy>,
+        installations: Vec<Installation>,
+        intentions: PendingSync,
+    ) -> Self {
         let results = installations.iter().map(|_| OnceLock::new()).collect();
-        Self { files, installations, results, batch: Mutex::default() }
+        Self { files, installations, intentions, results, batch: Mutex::default() }
     }
 
     /// Adds the complete download `index` to the batch, and installs the batch if it is full.
@@ -46,7 +52,8 @@ impl Installer {
     pub fn install_batch(&self) {
         let Batch { indexes, .. } = std::mem::take(&mut *self.batch.lock());
         let installations = Vec::from_iter(indexes.iter().map(|&index| &self.installations[index]));
-        for (index, result) in indexes.into_iter().zip(self.files.install_files(&installations)) {
+        let results = self.files.install_files(&installations, &self.intentions);
+        for (index, result) in indexes.into_iter().zip(results) {
             self.results[index].get_or_init(|| result);
         }
     }
@@ -74,7 +81,7 @@ mod tests {
             Installation { temporary_path, size, location, expected: None, mode: FileMode::Regular }
         };
         let installations = sizes.iter().enumerate().map(create_installation).collect();
-        Installer::new(Arc::new(Disk::open(root).unwrap()), installations)
+        Installer::new(Arc::new(Disk::open(root).unwrap()), installations, PendingSync::default())
     }
 
     #[test]

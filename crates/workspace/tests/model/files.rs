@@ -9,7 +9,7 @@ use std::sync::Arc;
 use deltastore_client::{FileStat, Result, UploadInput};
 use deltastore_workspace::{
     DIRECTORY_MARKER, Entry, FileMode, FileState, FileValue, Hasher, Installation, Kind, LocalFile,
-    PageFile, StateFile, WorkingCopy,
+    PageFile, PendingSync, StateFile, WorkingCopy,
 };
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -390,7 +390,11 @@ impl WorkingCopy for MemoryFiles {
         self.tree.lock().temporary_files.retain(|path, _| !path.starts_with(directory));
     }
 
-    fn install_files(&self, installations: &[&Installation]) -> Vec<Result<Option<FileStat>>> {
+    fn install_files(
+        &self,
+        installations: &[&Installation],
+        _: &PendingSync,
+    ) -> Vec<Result<Option<FileStat>>> {
         let install_file = |installation: &&Installation| {
             let Installation { temporary_path, location, expected, .. } = installation;
             self.injector.start_write()?;

@@ -160,7 +160,7 @@ impl Writer<'_> {
     async fn install_files(
         mut self,
         depot: Option<&Depot<'_>>,
-        sync: &PendingSync,
+        sync: PendingSync,
         results: &mut [WriteResult],
     ) {
         let is_download =
@@ -169,7 +169,7 @@ impl Writer<'_> {
         let rounds = self.plan_rounds(depot);
         let (write_indexes, installations): (Vec<_>, Vec<_>) =
             self.installations.into_iter().unzip();
-        let installer = Arc::new(Installer::new(self.workspace.files.clone(), installations));
+        let installer = Arc::new(Installer::new(self.workspace.files.clone(), installations, sync));
         texts.into_iter().for_each(|index| installer.queue_file(index));
         if rounds.is_empty() {
             installer.install_batch();
@@ -177,9 +177,9 @@ impl Writer<'_> {
         for round in rounds.into_values() {
             let (download_indexes, downloads): (Vec<_>, Vec<_>) = round.into_iter().unzip();
             let (shared, indexes) = (installer.clone(), download_indexes.clone());
-            let sync = sync.clone();
             let finish = Arc::new(move |index: usize| {
-                sync.wait_until_durable().map(|()| shared.queue_file(indexes[index]))
+                shared.queue_file(indexes[index]);
+                Ok(())
             });
             let outcomes = match depot {
                 Some(depot) => depot.cluster.download_files(downloads, finish).await,
@@ -285,7 +285,7 @@ pub async fn perform_writes(
             results[index] = writer.start_write(index, value);
         }
     }
-    writer.install_files(depot, &sync, &mut results).await;
+    writer.install_files(depot, sync, &mut results).await;
     finish_renames(files, writes, &mut results)?;
     let retained = writes.iter().filter_map(|write| match &write.source {
         WriteSource::Retention(location) if files.has_entry(location) => Some(location.as_str()),
