@@ -87,9 +87,10 @@ impl PushPriorities {
         window.saturating_sub(factor * primary_count as usize).max(SECONDARY_WINDOW_MIN)
     }
 
-    /// Returns the chunks that `target` has lately taken in one round trip, or 0.
+    /// Returns the chunks that `target` has lately taken in one round trip if it is primary, or else 0.
     pub fn estimate_window(&self, target: &PushTarget) -> usize {
-        let rate = self.rates.lock().get(&target.site).copied().unwrap_or(0.0);
+        let rate = self.rates.lock().get(&target.site).copied();
+        let rate = rate.filter(|_| target.is_primary).unwrap_or(0.0);
         (rate * target.peer.get_round_trip().as_secs_f64()).ceil() as usize
     }
 
