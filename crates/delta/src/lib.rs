@@ -5,8 +5,8 @@
 //! view of the target of its first link, and verifies the checksum of every stored byte that it
 //! uses.
 //!
-//! All functions block. Memory use does not depend on the size of the input, and only inputs
-//! larger than [`PART_BYTES`] use the compute pool of `deltastore_scheduler`.
+//! All functions block. Memory use does not depend on the size of the input. Work of more than about
+//! a millisecond runs on the compute pool of `deltastore_scheduler`.
 //!
 //! ```
 //! use deltastore_delta::{Chain, EncodeOptions, Encoding, encode_delta};

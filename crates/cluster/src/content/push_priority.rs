@@ -1,6 +1,6 @@
 //! A save waits for one other site, and its pushes to all of them may share one link. So one is the
 //! *primary* push, and the others use only what all primary pushes of the node leave of their window.
-//! See `journal/decisions/one-site-first.md`.
+//! See `journal/decisions/one-site-first.md` and `save-stages.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

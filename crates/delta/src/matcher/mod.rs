@@ -5,7 +5,7 @@
 //! 3. `classify` codes each aligned range as copies, adds or literals.
 //!
 //! The cost of stages 2 and 3 is proportional to the bytes that stage 1 leaves unmatched.
-//! `journal/decisions/delta-matching.md` has the measurements behind the constants of this module.
+//! `journal/decisions/delta-matching.md` and `save-stages.md` have the measurements behind the constants.
 
 mod align;
 mod base;
