@@ -73,6 +73,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The order of repair, and lost contents](decisions/repair-order-and-loss.md)
 - [Save As, copies and moves](decisions/save-as.md)
 - [The save path: who coordinates, and what a round trip buys](decisions/save-protocol.md)
+- [The stages of a whole save](decisions/save-stages.md)
 - [One scheduler: contexts and deadlines](decisions/scheduler.md)
 - [A second local copy of recent content](decisions/second-local-copy.md)
 - [Shelves](decisions/shelves.md)
@@ -100,6 +101,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Trees as cached pages](decisions/tree-pages.md)
 - [Trees by number, small tags and branches](decisions/trees-and-tags.md)
 - [Proving the upgrade](decisions/upgrade.md)
+- [Restoring deflate streams with vector instructions](decisions/vector-restore.md)
 - [The web page: directories and large downloads](decisions/web-page.md)
 - [Working files](decisions/working-files.md)
 - [Locks in workspaces](decisions/workspace-locks.md)
