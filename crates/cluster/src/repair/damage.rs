@@ -162,9 +162,9 @@ impl Worker for FetchReviewWorker {
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let DamageRepair { audit, missing, .. } = &*self.damage;
-        let ids = missing.list_failing(self.failure_count);
-        if !ids.is_empty() {
-            self.damage.requeue_from_catalog(&ids);
+        if !missing.list_failing(self.failure_count).is_empty() {
+            // Those that were queued later would otherwise wait for the next, doubled count.
+            self.damage.requeue_from_catalog(&missing.list_failing(REVIEW_FAILURE_COUNT));
             self.failure_count = self.failure_count.saturating_mul(2);
         } else if !audit.is_pending() && missing.get_length() == 0 {
             self.failure_count = REVIEW_FAILURE_COUNT;
