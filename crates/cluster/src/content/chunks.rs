@@ -337,7 +337,31 @@ impl ContentReader {
             }
             Ok(chunk)
         };
-        self.try_content_sources(name, request.get_work_bytes(), read).await
+        let chunk = self.try_content_sources(name, request.get_work_bytes(), read).await?;
+        let (Selection::Cheapest(Some(expected)) | Selection::Single(_, Some(expected))) =
+            &request.selection
+        else {
+            return Ok(chunk);
+        };
+        if index == 0 || chunk.as_ref().is_some_and(|chunk| chunk.representation == *expected) {
+            return Ok(chunk);
+        }
+        Ok(Box::pin(self.continue_representation(request, expected)).await.ok().or(chunk))
+    }
+
+    /// Returns a chunk from the local holder that has `expected`. An owner and a spare copy may have
+    /// different encodings, and a download would start again whenever the other one answers first.
+    async fn continue_representation(
+        &self,
+        request: &ReadChunk,
+        expected: &Representation,
+    ) -> Outcome<Chunk> {
+        let view = &self.rpc.get_view();
+        let read = |peer: Arc<Peer>| async move {
+            let chunk = self.rpc.call_unless_silent(view, &peer, request.clone()).await?;
+            chunk.filter(|chunk| chunk.representation == *expected).ok_or(Failure::Absent)
+        };
+        self.rpc.try_in_order(view.get_holders(view.get_site(), request.name.key), read).await
     }
 
     pub(super) async fn fetch_part(

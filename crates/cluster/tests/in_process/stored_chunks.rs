@@ -204,12 +204,35 @@ async fn only_a_partial_read_at_a_cut_off_site_waits_for_the_check_of_a_file_wit
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn cached_chunks_of_a_recompressed_content_fail_no_read() {
+fn create_text() -> Vec<u8> {
     let mut random = StdRng::seed_from_u64(0);
     let create_line = |_| format!("v {:?}\n", [(); 3].map(|()| random.random_range(0..2000)));
-    let content = String::from_iter((0..700_000).map(create_line)).into_bytes();
+    String::from_iter((0..700_000).map(create_line)).into_bytes()
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_from_a_spare_copy_continues_when_the_owner_answers_with_another_encoding() {
+    let content = create_text();
     let scenario = Scenario::start(&[&content], true).await;
+    let Scenario { fixture, versions, owner, reader } = &scenario;
+    // An edit begins with this request, so the owner sends the spare copy that its restart has cut.
+    reader.get_signature(&versions[0]).await.unwrap();
+    sleep(Duration::from_secs(300)).await;
+    let read_first = reader.read_chunk(&versions[0], None, None, 0);
+    let first = fixture.run_without_node(owner, read_first).await.unwrap();
+    assert!(
+        fixture.get_node(owner).get_status().content_bytes < first.representation.get_length(0)
+    );
+    sleep(Duration::from_secs(10)).await;
+
+    assert!(decode_snapshot(scenario.read_chunks(reader).await.unwrap()) == content);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_chunks_of_a_recompressed_content_fail_no_read() {
+    let (content, settings) =
+        (create_text(), Settings { spare_bytes_max: 0, ..Settings::default() });
+    let scenario = Scenario::start_with_settings(&[&content], settings).await;
     let (reader, version) = (&scenario.reader, &scenario.versions[0]);
     let stale_chunk = reader.read_chunk(version, None, None, 0).await.unwrap();
     // A failed export evicts its first chunk, and leaves later ones in the cache.
