@@ -82,6 +82,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The fixed cost of a small save and sync](decisions/small-commands.md)
 - [Batches of small files](decisions/small-file-batches.md)
 - [Rebuilding small contents](decisions/small-rebuild.md)
+- [Spare copies](decisions/spare-copies.md)
 - [Edits that an editor wrote from a replaced version](decisions/stale-editor-buffers.md)
 - [The on-disk index: sorted runs or redb](decisions/storage-index.md)
 - [The log: torn tails, damage and large records](decisions/storage-log.md)
@@ -178,6 +179,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A scrub forgot damage beyond 100,000 contents](bugs/backup/damage-beyond-limit.md)
 - [After a damaged restore, a number named another tree](bugs/backup/damaged-restore-shifts-numbers.md)
 - [`changes --follow` skipped the changes after a restore](bugs/backup/follower-skips-changes-after-restore.md)
+- [One lost content stopped every backup](bugs/backup/lost-content-stops-backup.md)
 - [A restore reported success after another had replaced it](bugs/backup/replaced-restore-reports-success.md)
 - [`backup restore` failed with "is not in this restore"](bugs/backup/restore-acknowledges-unsynced-mark.md)
 - [A restore that continued from another copy left a version without content](bugs/backup/restore-continues-from-other-copy.md)
@@ -392,6 +394,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A hung content disk held the throttle of repair](bugs/storage/hung-disk-holds-repair-throttle.md)
 - [A hung content disk blocked saves on healthy disks](bugs/storage/hung-disk-holds-thread-pool.md)
 - [A hung content disk blocked the status, and then the node](bugs/storage/hung-open-blocks-status.md)
+- [A failed save's content kept a node pending for five minutes](bugs/storage/late-failing-fetch-misses-review.md)
 - [Another program could leave a node without a free byte](bugs/storage/no-space-after-another-program.md)
 - [A node without a free byte could store no vote and no drop](bugs/storage/no-space-for-votes.md)
 - [A range of a large file of 0.3.0 could have another file's bytes](bugs/storage/range-of-file-without-trailer.md)

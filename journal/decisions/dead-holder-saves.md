@@ -1,5 +1,7 @@
 # A save whose holder is down
 
+**Replaced by [spare copies](spare-copies.md)**, because it narrowed promise 4. Commit 22cbb50d has it.
+
 **Problem.** A site holds each chain once. With its owner down, the fallback holder refused the client's delta and took the whole file. The other sites
 then negotiated a form for it, in a second round trip. On a 1 Gbit/s LAN the upload alone takes twice the limit's 4 ms/MB.
 

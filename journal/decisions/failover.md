@@ -54,10 +54,18 @@ They already fetched only the delta, once for the site. But a round trip of 80 m
 declined a save's delta and dropped it, and the first sync fetched it again. It now caches that delta, and serves chains of up to eight to clients with the base.
 A test shows that such a sync sends no request to another site; its time was lost in the noise.
 
+## The first lock after a leader's pause
+
+On the virtual clock, with 80 ms between sites, a remote sender took 240 ms to suspect the leader and 400 for its grace. The successor then forwarded the command to the leader, and took 240 ms more for a suspicion of its own.
+The sender now asks the successor to probe at its first suspicion, and counts the two round trips of the detection toward the grace. Over 18 runs the median fell from 1,070 to 935 ms, measured only together; I had expected 800.
+The rest is the grace, which keeps a slow leader from being replaced, and the successor's three round trips and more.
+
 ## Still over the goal
+
+The first two were addressed later, by [spare copies](spare-copies.md).
 
 - **An older version, or a clone, of the failed node's files:** 105 to 135 ms for 30 KB (2.1 to 2.7) and 200 to 260 ms for a clone of 3 MB, which takes two round trips.
   That is a ninth of all reads in 3 x 3 nodes, so the syncs' p99 cannot reach 1.5 without a local copy or parity.
 - **A save of a few MB with a dead holder** takes two round trips, about 2 times its limit.
-- **The commands of the first 200 ms** after a pause, and the first lock after its leader's: 1.2 s.
+- **The commands of the first 200 ms** after a pause, and the first lock after its leader's.
 - A site that declines a save learns of it by anti-entropy, seconds later.

@@ -20,8 +20,17 @@ They were measured only together. `experiments/failover/rebuild.py 400000`, rele
 
 Another run, of 74,532 contents, reached 82 Mbit/s with 50 µs. **The goal is missed.** On an idle machine it was not measured.
 
-## What remains
+## One lock for a step
 
-A quarter of the time is still thread switches, probably at the store's writer lock: every insert takes it, writes its record with a system call, and then reads it back.
-On a busy machine its holder is often preempted. The next step is an append of many records under one lock, with one write. The rest of the profile is flat.
-Repair also fills the cache of heads with contents that nobody is editing.
+A quarter of the time was still thread switches: every insert took the store's writer lock, and up to 32 threads queued for it. Repair also filled the cache of heads with contents that nobody edits.
+A step now rebuilds its 32 contents, appends them under one lock, and caches none. Anything unusual, such as a base in the same step, takes the single insert. The two changes were measured only together.
+
+74,532 contents, development builds, alternately, at a load average of 100. The CPU time runs from the first missing content:
+
+| | Mbit/s | processor µs for each content |
+|---|--:|--:|
+| before | 53, 55, 46 | 65, 71, 72 |
+| after | 71, 62, 80 | 39, 44, 44 |
+
+**The goal is still missed here, and an idle machine was again not measured.** The node got one core: its threads ran for 3.2 s and waited 19.9 s in the run queue. At 42 µs, 400 Mbit/s needs 5.3 cores, and at most 8 µs
+under the lock, where each record still has its own write and index update. Recently saved contents now come from a [spare copy](spare-copies.md) instead.
