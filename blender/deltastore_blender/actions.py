@@ -2,11 +2,10 @@
 
 import os
 from collections.abc import Generator
-from pathlib import Path
 
 import bpy
 
-from . import open_file
+from . import open_file, used_files
 from .commands import CommandError, Json, Result
 from .jobs import Steps
 from .open_file import OpenFile
@@ -83,29 +82,38 @@ def unlock_file(file: OpenFile) -> Steps:
         raise CommandError("The file stays locked until its changes are saved or discarded.")
 
 
-def list_used_paths(file: OpenFile) -> set[str]:
-    """Return the workspace's textures, libraries and other files that the scene refers to."""
-    locations = (Path(path).resolve() for path in bpy.utils.blend_paths(absolute=True))
-    inside = (location for location in locations if location.is_relative_to(file.root))
-    return {os.path.normcase(location.relative_to(file.root)) for location in inside}
+def check_overwrite(file: OpenFile) -> Steps:
+    """Fail if another program has put work into the file that the scene lacks and no version has."""
+    if file.has_other_writer() and (yield ["status", "--", file.path]).get_report()["files"]:
+        raise CommandError(
+            "Nothing was saved, because another program has changed the file. "
+            "Open it again, or write this scene over it with Ctrl+S."
+        )
 
 
-def write_scene(file: OpenFile) -> None:
+def check_open(file: OpenFile) -> None:
     if file is not open_file.current:
         raise CommandError(f"{file.path} was closed before it was saved.")
-    bpy.ops.wm.save_mainfile()
 
 
 def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bool) -> Steps:
-    used_paths = list_used_paths(file) if includes_used else set()
+    patterns = used_files.compile_used_paths(file) if includes_used else []
+    locked_paths = used_files.list_read_only_paintings(file) if includes_used else []
+    yield from check_overwrite(file)
     if file.get_base_id() and not file.status.get("open"):
         yield from mark_file(file)
-    write_scene(file)
+    if locked_paths:
+        (yield ["edit", "--", *locked_paths]).check_success()
+    check_open(file)
+    if includes_used:
+        used_files.write_paintings()
+    bpy.ops.wm.save_mainfile()
     paths = [file.path]
-    if used_paths:
-        changes = (yield ["status"]).get_report()["files"]
-        changed = (change["path"] for change in changes if change["kind"] != "deleted")
-        paths += (path for path in changed if os.path.normcase(path) in used_paths)
+    if patterns:
+        for change in (yield ["status"]).get_report()["files"]:
+            path = os.path.normcase(change["path"])
+            if change["kind"] != "deleted" and any(used.fullmatch(path) for used in patterns):
+                paths.append(change["path"])
     options = [f"--message={message}", *(["--keep-open"] if keeps_lock else [])]
     if file.loaded_id:
         options += [f"--loaded={file.path}={file.loaded_id}"]
@@ -116,6 +124,8 @@ def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bo
             file.write_record()
     if not result.get_report()["changes"]:
         result.check_success()
+    if locked_paths:
+        yield ["edit", "--close", "--", *locked_paths]
     count = len(result.document["files"])
     file.notice = f"Saved {count} file{'' if count == 1 else 's'} at two sites."
     for conflict in result.document["conflicts"]:

@@ -43,9 +43,13 @@ class OpenFile:
         """Return the version that the workspace takes for the working file's base."""
         return next(iter(self.status.get("versions", {}).values()), None)
 
+    def has_other_writer(self) -> bool:
+        return self.stamp not in (None, self.read_stamp())
+
     def is_replaced(self) -> bool:
         """Return whether a command has replaced the working file since the scene was loaded."""
-        return bool(self.status) and self.loaded_id not in (None, self.get_base_id())
+        has_other_base = bool(self.status) and self.loaded_id not in (None, self.get_base_id())
+        return has_other_base or self.has_other_writer()
 
     def list_heads(self, field_name: str) -> list[Json]:
         return [head for entry in self.status.get(field_name, []) for head in entry["heads"]]

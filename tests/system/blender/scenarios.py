@@ -207,6 +207,39 @@ def use_old_versions():
     assert [head["parents"] for head in list_heads()] == [[second_id]], get_file()
 
 
+def save_textures():
+    names = ["skin.1001.png", "skin.1002.png", "fire2_0001.png", "fire2_0002.png", "fire3_0001.png"]
+    for name in names:
+        (ROOT / "ann" / name).write_bytes((ROOT / "ann/wall.png").read_bytes() + name.encode())
+    tiled = bpy.data.images.load(str(ROOT / "ann/skin.1001.png"))
+    tiled.source, tiled.use_fake_user = "TILED", True
+    tiled.filepath = "//skin.<UDIM>.png"
+    sequence = bpy.data.images.load(str(ROOT / "ann/fire2_0001.png"))
+    sequence.source, sequence.use_fake_user = "SEQUENCE", True
+    bpy.data.images["wall"].pixels[0] = 0.5
+    operators.save(message="Paint the wall")
+    yield
+    assert get_file().notice == "Saved 6 files at two sites.", get_file()
+    unsaved_paths = [file["path"] for file in run_cli("ann", "status")["files"]]
+    assert unsaved_paths == ["fire3_0001.png", "notes.txt"]
+    assert (len(run_cli("ann", "log", "wall.png")["versions"]), list_holders()) == (2, ["ann"])
+
+
+def keep_restored_work():
+    first_id = list_heads()[0]["id"]
+    set_height(1)
+    operators.save(message="Raise the cube")
+    yield
+    run_cli("ann", "restore", f"--version={first_id}", "--", NAME)
+    content = SCENE.read_bytes()
+    check_state("The file has changed: reload it")
+    operators.save(message="Save over it")
+    yield
+    assert "another program" in get_file().notice and SCENE.read_bytes() == content
+    operators.revert()
+    yield
+
+
 def run_scenario():
     if not SCENE.exists():
         yield from create_project()

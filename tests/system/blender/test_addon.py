@@ -16,7 +16,13 @@ SCENARIOS = Path(__file__).with_name("scenarios.py")
 
 @pytest.mark.parametrize(
     "scenarios",
-    [["work_under_locks"], ["save_stale_scenes", "recover_session"], ["use_old_versions"]],
+    [
+        ["work_under_locks"],
+        ["save_stale_scenes", "recover_session"],
+        ["use_old_versions"],
+        ["save_textures"],
+        ["keep_restored_work"],
+    ],
     ids=str,
 )
 async def test_scenario(cluster, tmp_path, scenarios):
