@@ -1,14 +1,22 @@
 //! The encoded pages of numbered trees that this node has served.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use deltastore_model::Result;
+use deltastore_model::{ChangeNumber, Result};
+use deltastore_store::TreeDigests;
 use deltastore_store::cache::{CachedValue, MemoryCache, create_cache};
 use prometheus_client::metrics::counter::Counter;
+use quick_cache::sync::Cache;
 use serde::Serialize;
+use tokio::time::Instant;
 
 /// A shard holds several of the largest pages.
 const SHARD_BYTES_MIN: usize = 16 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
+const RECENT_TREE_COUNT: usize = 1024;
+/// The later pages of a listing lag their replica by at most this, as replicas may lag each other.
+const DIGESTS_AGE_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 struct CachedPage(Bytes);
@@ -21,6 +29,8 @@ impl CachedValue for CachedPage {
 
 pub struct PageCache {
     pages: MemoryCache<[u8; 32], CachedPage>,
+    /// By depot and number, each with the time of its request.
+    recent_digests: Cache<(String, ChangeNumber), (TreeDigests, Instant)>,
     pub build_count: Counter,
 }
 
@@ -28,7 +38,24 @@ impl PageCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
             pages: create_cache(capacity_bytes, SHARD_BYTES_MIN),
+            recent_digests: Cache::new(RECENT_TREE_COUNT),
             build_count: Counter::default(),
+        }
+    }
+
+    /// Returns the result of `fetch_digests` for `tree`, or with `accepts_recent` one of the last moment.
+    /// Otherwise each page that any node serves would cost the tree's replicas a request.
+    pub async fn get_digests(
+        &self,
+        tree: (String, ChangeNumber),
+        accepts_recent: bool,
+        fetch_digests: impl Future<Output = Result<TreeDigests>>,
+    ) -> Result<TreeDigests> {
+        let (start_time, recent) = (Instant::now(), self.recent_digests.get(&tree));
+        match recent.filter(|(_, time)| accepts_recent && time.elapsed() < DIGESTS_AGE_MAX) {
+            Some((digests, _)) => Ok(digests),
+            None => (fetch_digests.await)
+                .inspect(|&digests| self.recent_digests.insert(tree, (digests, start_time))),
         }
     }
 
@@ -78,6 +105,20 @@ mod tests {
         let requests = (0..10).map(|_| cache.get_or_build(&1, build_page()));
         assert_eq!(futures::future::try_join_all(requests).await.unwrap(), vec![vec![7]; 10]);
         assert_eq!(build_count.into_inner(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn digests_are_reused_only_on_request_and_only_while_recent() {
+        let cache = PageCache::new(1 << 20);
+        let get_stamp_digest = async |accepts_recent, current| {
+            let fetch = async { Ok((Default::default(), current)) };
+            cache.get_digests(("game".into(), 1), accepts_recent, fetch).await.unwrap().1
+        };
+        assert_eq!(get_stamp_digest(true, 1).await, 1);
+        assert_eq!(get_stamp_digest(true, 2).await, 1);
+        assert_eq!(get_stamp_digest(false, 2).await, 2);
+        tokio::time::sleep(DIGESTS_AGE_MAX).await;
+        assert_eq!(get_stamp_digest(true, 3).await, 3);
     }
 
     #[tokio::test]

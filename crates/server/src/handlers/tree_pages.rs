@@ -21,7 +21,7 @@ use super::listings::{create_message_filter, estimate_file_bytes, reserve_page};
 use super::tags::open_tag;
 use super::trees::describe_file;
 use crate::http::*;
-use crate::service::Call;
+use crate::service::{Call, Service};
 use crate::tags::{StoredTag, TagName, read_lines_from};
 
 const PAGE_FILE_COUNT: usize = 4096;
@@ -116,8 +116,10 @@ async fn read_tree_page(
         }
     };
     let numbers = [query.from.unwrap_or(0), query.number];
-    let digests =
-        call.service.node.get_tree_digests(&scope.depot, numbers[0].max(numbers[1])).await?;
+    let (Service { node, page_cache, .. }, number) = (&*call.service, numbers[0].max(numbers[1]));
+    let (tree, fetch) =
+        ((scope.depot.clone(), number), node.get_tree_digests(&scope.depot, number));
+    let digests = page_cache.get_digests(tree, query.cursor.is_some(), fetch).await?;
     let query = ComparisonQuery {
         prefix: scope.prefix.clone(),
         numbers,
