@@ -70,4 +70,9 @@ optimizations, on a loaded machine.
 | `backup verify` | 104 versions | 27.3 s |
 | restore from 2 × 1 nodes into 2 × 2 | 344,939,547 bytes at a site, exactly the backup's; 359 MB crossed the WAN | 0.8 s |
 
-Not measured: the rate for many small files. Each content is one request, 16 at a time for a backup and 32 for a restore.
+## Many small files
+
+A run with nothing new took 4.7 s for 200,000 files, but not because of them: each of the 256 partitions costs three round trips of 80 ms, and 16 ran at a time. With 128 it takes 1.1 s (one run, 20,000 files).
+What is left are five such steps in series: the check of the history, the system depot, two waves of the others, and the last access edits. The changes are still fetched 16 at a time, which bounds the memory.
+
+A first backup of 20,000 files took 4.9 s on a busy machine. Each content is one request, 16 at a time for a backup and 32 for a restore; neither is batched.

@@ -76,4 +76,23 @@ With 100,000 files and three sites of three nodes, two tags took 0.56 and 0.32 s
 **More nodes help less than planned.** With 200,000 files, the agents got 10.4 million files for each CPU second of the busiest node with 3 nodes a site, and 17.2 million with 12: 1.7 times, not 3.
 That CPU time includes the artists' saves. And for each new number a replica still reads one page, only to learn that the tree is large, and then the difference. That page is 2% of such a tree, at 45 times the cost of a cached one.
 
-**Not measured:** five million files, three sites with a million, agents that use `/v1/list`, and the gain of the queue for later pages by itself.
+## Levels of shared numbers
+
+One interval of 8,192 versions was wrong at both ends, by calculation. At 500 saves a second it passes in 16 s, less than the 27 s in which a tree of five million files is built, so no listing would find it cached. And each listing's own difference
+averaged 8,192 files. Now a tree of over 4,096, 32,768 or a million files has shared numbers 256, 4,096 and 65,536 versions apart, each of which names the next. Only the last 256 versions are a listing's own. The gain at that rate of saves is not measured.
+
+Three costs that fell on the same nodes for every listing are gone too: the size of a tree comes from the index's keys, not from a page that is discarded; the number is part of the choice of the node; and a later page asks no replica,
+if its node has done so within a second.
+
+Ten agents that do not decode, 200,000 files, 20 saves a second, release builds, one run each at a load average of 70 to 110, before the last of those three changes:
+
+| million files for each CPU second | 3 nodes | 12 nodes |
+|---|--:|--:|
+| of the busiest node: before | 11.5 | 7.0 |
+| after | 13.1 | 15.6 |
+| of a node that is no replica: after | | 68 |
+
+**The goal of 3 times is still missed.** With 12 nodes the busiest is the log's leader, which used 5.4 CPU s in as long a period without agents, and 5.6 with them. So this benchmark mostly measures the saves.
+The nodes that only serve pages do 5 times the rate of three nodes. A run after the last change, in a debug build at a load average of 150, was too noisy to use.
+
+**Not measured:** three sites with a million, agents that use `/v1/list`, and the gain of the queue for later pages by itself.
