@@ -125,6 +125,8 @@ async def test_sync_keeps_the_last_copy_of_a_lost_content(tmp_path, options):
         await run_cli(admin, "clone", "game", tmp_path)
         await lose_only_content(cluster)
         await admin.save_file("game/lost", b"successor", [version])
+        report = await run_cli(admin, "save", "-m", "Repair", "lost", cwd=tmp_path)
+        assert "it is outdated" in str(report) and not report["files"]
         report = await run_cli(admin, "sync", *options, cwd=tmp_path)
         (copy,) = list_copies(tmp_path / ".deltastore" / "removed")
         assert copy.name == "lost" and "may be the last copy" in str(report)

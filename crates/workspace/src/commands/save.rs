@@ -260,7 +260,9 @@ async fn save_selection(
             if has_lost_versions {
                 continue;
             }
-            if !has_marked_contents && mark_named_contents(workspace, depot, selection).await? {
+            if !has_marked_contents
+                && mark_named_contents(workspace, depot, selection, warnings).await?
+            {
                 has_marked_contents = true;
                 continue;
             }

@@ -35,14 +35,21 @@ pub async fn mark_lost_contents(
 
 /// Like `mark_lost_contents`, for the files at or below the paths that the user gave, if a poll of this
 /// command has reported losses. A whole workspace would take too many requests. Returns whether it marked any.
+/// Otherwise it adds to `warnings` the lost versions that are no heads, which no save repairs.
 pub async fn mark_named_contents(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
+    warnings: &mut Vec<String>,
 ) -> Result<bool> {
     if selection.is_all() || depot.losses.get().unwrap_or_default() == Default::default() {
         return Ok(false);
     }
     let files = workspace.state.list_files(selection, |summary| summary.is_tracked)?;
-    Ok(!mark_lost_contents(workspace, depot, files).await?.is_empty())
+    if !mark_lost_contents(workspace, depot, files.clone()).await?.is_empty() {
+        return Ok(true);
+    }
+    let checks = map_concurrently(&files, async |(_, file)| Ok(depot.check_content(file).await));
+    warnings.extend(checks.await?.into_iter().filter_map(|check| Some(check.err()?.to_string())));
+    Ok(false)
 }
