@@ -30,8 +30,8 @@ async fn find_own_root(
     roots.find_root(&path, key.split('/').count(), id).await
 }
 
-/// Returns by index the key of each of `files` that the workspace has, once, at another path. No log of
-/// the picked path need lead there: the rename may precede the workspace's branch.
+/// Returns by index the key of each of `files` that the workspace has, once, at another path or
+/// under another id. No log of the picked path need lead there: a third branch may lie in between.
 pub async fn find_moved_files(
     state: &State,
     [depot, source]: [&Depot<'_>; 2],
@@ -75,7 +75,8 @@ pub async fn find_moved_files(
         by_root.entry(Some(root)).or_default().push(key);
     }
     // A workspace above several branches has a file once in each.
-    let branches = match source.prefix == depot.prefix {
+    let is_own = source.prefix == depot.prefix;
+    let branches = match is_own {
         true => depot.cluster.list_branches(depot.prefix.as_str()).await?,
         false => Vec::new(),
     };
@@ -91,7 +92,7 @@ pub async fn find_moved_files(
         keys.retain(|key| find_branch(key) == find_branch(saved.get_key()));
         Ok(keys
             .pop()
-            .filter(|key| keys.is_empty() && key != saved.get_key())
+            .filter(|key| keys.is_empty() && !(is_own && key == saved.get_key()))
             .map(|key| (index, key)))
     };
     Ok(map_concurrently(missing, find_key).await?.into_iter().flatten().collect())
