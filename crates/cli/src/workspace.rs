@@ -238,9 +238,6 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
         }
         InnerCommand::Resolve { path, take, message, into, tool, force } => {
             let path = session.convert_path(&path)?;
-            if let Some(status) = resolve_merge(&mut session, &path, take.as_deref(), force)? {
-                return Ok(status);
-            }
             let destination = into.map(|path| session.convert_path(&path)).transpose()?;
             let run_tool = tool.map(|tool| {
                 move |inputs: MergeInputs| {
@@ -250,6 +247,9 @@ fn run_inner(mut session: Session, command: InnerCommand) -> anyhow::Result<Exit
             });
             let tool = run_tool.as_ref().map(|run_tool| run_tool as MergeTool);
             let options = ResolveOptions { message, take, is_forced: force, destination, tool };
+            if let Some(status) = resolve_merge(&mut session, &path, &options)? {
+                return Ok(status);
+            }
             let report = session.run_online("resolve", async |workspace, depot| {
                 commands::resolve_file(workspace, depot, &path, &options).await
             })?;

@@ -1,6 +1,7 @@
 //! `merge`, and the decisions on its conflicts.
 
 use clap::{Args, ValueEnum};
+use deltastore_model::fold_path;
 use deltastore_workspace::{MergeReport, PickPolicy, Selection, commands};
 
 use crate::context::Context;
@@ -78,15 +79,19 @@ pub fn run_merge(arguments: MergeArguments, context: &Context) -> anyhow::Result
 pub fn resolve_merge(
     session: &mut Session,
     path: &str,
-    side: Option<&str>,
-    is_forced: bool,
+    options: &commands::ResolveOptions,
 ) -> anyhow::Result<Option<ExitStatus>> {
     let selection = Selection::new(&[path]);
     let report = session.run_online("resolve", async |workspace, depot| {
-        commands::resolve_merged_files(workspace, depot, &selection, side, is_forced).await
+        commands::resolve_merged_files(workspace, depot, &selection, options).await
     })?;
     let Some(report) = report else { return Ok(None) };
     // The conflicts of other files do not make this command fail.
     print_report(session, &report, false)?;
-    Ok(Some(if report.edit.failures.is_empty() { ExitStatus::Done } else { ExitStatus::Failed }))
+    let mut keys = report.summary.conflicts.iter().map(|conflict| fold_path(&conflict.path));
+    Ok(Some(match keys.any(|key| selection.contains(&key)) {
+        _ if !report.edit.failures.is_empty() => ExitStatus::Failed,
+        true => ExitStatus::UnmergedHeads,
+        false => ExitStatus::Done,
+    }))
 }

@@ -260,3 +260,42 @@ fn blame_show_and_get_follow_a_file_through_a_branch_and_a_rename() {
     assert_eq!(dash.run_text(&["get", "game/dash/text", "--change", "2"], 0), TEXT);
     assert!(dash.run_text(&["get", "moved", "--change", "3"], 1).contains("does not exist"));
 }
+
+#[test]
+fn a_merge_tool_decides_the_overlaps_of_a_merge() {
+    let (_cluster, main, dash) = start_branches();
+    for (user, name) in [(&main, "main"), (&dash, "dash")] {
+        user.write_file("text", TEXT.replace('3', name));
+        user.write_file("other", name);
+    }
+    main.run_json(&["mv", "text", "moved"], 0);
+    save_all(&main, 0);
+    save_all(&dash, 0);
+    dash.run_json(&["merge", "game/main"], 3);
+    dash.run_json(&["resolve", "moved"], 3);
+    dash.run_json(&["resolve", "moved", "--tool", "false"], 3);
+    dash.run_json(&["resolve", "moved", "--tool", r#"cp "$REMOTE" "$MERGED""#], 0);
+    dash.write_file("other", "dash");
+    dash.run_json(&["resolve", "other"], 0);
+    assert_eq!(save_all(&dash, 0)["merged_branch"], "game/main/");
+    assert_eq!(dash.read_text("moved"), TEXT.replace('3', "main"));
+    assert_eq!(
+        dash.get_heads("dash/moved")[0]["file_id"],
+        dash.get_heads("main/moved")[0]["file_id"]
+    );
+}
+
+#[test]
+fn undoing_a_merged_rename_over_a_directory_is_no_stale_edit() {
+    let (_cluster, main, dash) = start_branches();
+    main.run_json(&["mv", "art/image", "image"], 0);
+    main.run_json(&["mv", "text", "art"], 0);
+    main.write_file("art", "edited");
+    save_all(&main, 0);
+    let expected = dash.take_snapshot();
+    dash.run_json(&["merge", "game/main"], 0);
+    save_all(&dash, 0);
+    dash.run_json(&["undo", "4"], 0);
+    save_all(&dash, 0);
+    assert_eq!(dash.take_snapshot(), expected);
+}

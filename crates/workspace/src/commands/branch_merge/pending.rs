@@ -9,21 +9,27 @@ use deltastore_client::{BranchPoint, Error, Result};
 use deltastore_model::api::MergeRequest;
 use deltastore_model::fold_path;
 
+use crate::commands::executor::execute_plan;
 use crate::commands::merge::{execute_merge, plan_merge};
-use crate::commands::observe::{list_undecided_paths, load_constraints, observe_keys};
+use crate::commands::observe::{
+    list_undecided_paths, load_constraints, observe_keys, read_local_text,
+};
+use crate::commands::resolve::{MergeInputs, MergeTool, ResolveOptions};
 use crate::commands::restore::revert_files;
 use crate::commands::save::submit::record_stored_save;
 use crate::paths::quote_argument;
-use crate::plan::WorkingFile;
 use crate::plan::merge::sides::{FileSides, SavedFile};
 use crate::plan::merge::{MergeOptions, MergePlan, PickPolicy};
 use crate::plan::resolve::find_origin;
+use crate::plan::text::{MergedText, has_conflict_markers, split_marked_text};
+use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::report::{
     EditReport, MergeConflict, MergeConflictKind, MergeReport, MergeSummary, SaveReport, SyncReport,
 };
 use crate::selection::Selection;
+use crate::state::file::FileValue;
 use crate::state::pending::PendingEntry;
 use crate::state::pending_merge::{MergedPath, OpenConflict, PendingMerge};
 use crate::state::setting;
@@ -162,15 +168,51 @@ fn create_sides(
     Ok(FileSides { base: None, ours: ours.filter(|_| theirs.is_some()), theirs })
 }
 
-/// Decides the conflicts of the pending merge in `selection`. `side` is `ours` or `theirs`; without it
-/// the working files stay. Returns `None` if the merge has no such conflict.
+/// Lets `tool` decide the overlaps in the working file of `conflict`. Returns whether none remain.
+async fn decide_overlaps(
+    workspace: &mut Workspace,
+    conflict: &OpenConflict,
+    tool: Option<MergeTool<'_>>,
+) -> Result<bool> {
+    let working = observe_keys(workspace, conflict.our_key.as_deref())?.pop();
+    let Some(working @ WorkingFile { local: Some(local), .. }) = &working else { return Ok(true) };
+    let Some(marked) = read_local_text(workspace, local)?.filter(|text| has_conflict_markers(text))
+    else {
+        return Ok(true);
+    };
+    let Some((tool, [base, ours, theirs])) = tool.zip(split_marked_text(&marked)) else {
+        return Ok(false);
+    };
+    let inputs = MergeInputs {
+        path: &working.file.path,
+        base: &base,
+        ours: &ours,
+        theirs: &theirs,
+        marked: &marked,
+    };
+    let Some(bytes) = tool(inputs)? else { return Ok(false) };
+    let (value, has_conflicts) =
+        (FileValue::from_bytes(&bytes, local.value.mode), has_conflict_markers(&bytes));
+    let source = WriteSource::Text(MergedText { bytes, has_conflicts });
+    let writes = vec![working.clone().create_write_from(working.file.clone(), Some(value), source)];
+    let applied = execute_plan(workspace, None, Plan { writes, ..Plan::default() }).await?;
+    match applied.failures.first() {
+        Some(failure) => {
+            Err(Error::Workspace(format!("path={:?}: {}", failure.path, failure.message)))
+        }
+        None => Ok(!has_conflicts),
+    }
+}
+
+/// Decides the conflicts of the pending merge in `selection`. `options.take` is `ours` or `theirs`; without
+/// it the working files stay. Returns `None` if the merge has no such conflict.
 pub async fn resolve_merged_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     selection: &Selection,
-    side: Option<&str>,
-    is_forced: bool,
+    options: &ResolveOptions<'_>,
 ) -> Result<Option<MergeReport>> {
+    let (side, is_forced, tool) = (options.take.as_deref(), options.is_forced, options.tool);
     let merge = workspace.state.get_setting(setting::PENDING_MERGE)?;
     let Some(mut merge) = merge.filter(|merge| merge.is_written) else { return Ok(None) };
     let is_selected = |conflict: &mut OpenConflict| {
@@ -203,7 +245,20 @@ pub async fn resolve_merged_files(
     for working in reverted {
         merge.files.remove(&working.key);
     }
-    conflicts.retain(|_| side.is_some());
+    for conflict in conflicts.extract_if(.., |_| side.is_none()) {
+        let has_markers = conflict.description.kind == MergeConflictKind::Overlap;
+        if has_markers && !decide_overlaps(workspace, &conflict, tool).await? {
+            merge.conflicts.push(conflict);
+        }
+    }
+    // A decision for the saved content is no reversal.
+    let kept = observe_keys(
+        workspace,
+        merge.files.keys().map(String::as_str).filter(|key| selection.contains(key)),
+    )?;
+    for working in kept.iter().filter(|working| !working.has_unsaved_work()) {
+        merge.files.entry(working.key.clone()).and_modify(|file| file.value = working.get_value());
+    }
     merge.has_decisions = true;
     let files = conflicts.into_iter().map(|conflict| create_sides(workspace, conflict, policy));
     let options =

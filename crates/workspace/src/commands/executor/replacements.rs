@@ -1,5 +1,7 @@
 //! Recording what the writes of a plan replace, for the check for stale edits.
 
+use std::collections::HashMap;
+
 use deltastore_client::Result;
 use deltastore_model::Content;
 
@@ -34,6 +36,9 @@ pub fn record_replacements(
     update: &mut Update,
 ) -> Result<Vec<ReplacingWrite>> {
     let (state, mut replacing) = (&workspace.state, Vec::new());
+    let removals = writes.iter().zip(0..).filter(|(write, _)| write.value.is_none());
+    let removed_ids: HashMap<_, _> =
+        removals.filter_map(|(write, index)| Some((write.file.get_base_id()?, index))).collect();
     for (index, write) in writes.iter().enumerate() {
         let content = get_content(write.value);
         // After an unsaved removal, the user knows that the file is gone.
@@ -42,7 +47,13 @@ pub fn record_replacements(
         }
         let previous = state.get_replacement(&write.key, &write.file)?;
         // An editor holds the file that was at this path, or else the one that moves here.
-        let moved = write.renamed_from.filter(|_| write.local.is_none()).map(|old| &writes[old]);
+        // A rename whose old path becomes a directory is linked only by its source.
+        let find_source = || removed_ids.get(&write.target.source.as_ref()?.id).copied();
+        let moved = write
+            .renamed_from
+            .or_else(find_source)
+            .filter(|_| write.local.is_none())
+            .map(|old| &writes[old]);
         let old = moved.unwrap_or(write);
         let mut record = state.get_replacement(&old.key, &old.file)?;
         // `resolve --into` removes the file at the new path by a plan of its own.
