@@ -13,6 +13,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Base selection and recompression](decisions/base-selection.md)
 - [The benchmark and the fault harness](decisions/benchmark-design.md)
 - [The Blender add-on](decisions/blender-add-on.md)
+- [Merging and switching branches](decisions/branch-merges.md)
 - [A branch is one entry of the depot log](decisions/branches.md)
 - [Cached heads](decisions/cached-heads.md)
 - [The catalog's records and keys](decisions/catalog-layout.md)
@@ -501,6 +502,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`cherry-pick` patched another file with the same path](bugs/workspace/pick-patches-unrelated-file.md)
 - [A picked or undone chain of renames moved an edit to another file](bugs/workspace/picked-chain-moves-edit.md)
 - [A picked replacement deleted the file](bugs/workspace/picked-replacement-deletes-file.md)
+- [`cherry-pick`, `undo` and `restore` matched files by path](bugs/workspace/picks-matched-files-by-path.md)
 - [A pinned lockable file was changed without a lock](bugs/workspace/pinned-file-changed-without-lock.md)
 - [A listing omits a directory whose folded name is not in NFC](bugs/workspace/prefix-folded-twice.md)
 - [A read-only output directory stopped the build loop](bugs/workspace/read-only-output-stops-build-loop.md)

@@ -1,0 +1,77 @@
+# Merging and switching branches
+
+A studio had one `cherry-pick` for each change, and picking a branch's catch-up change reapplied a fix that main had undone. [The manual](../../docs/build/builds.md#merging) has the result.
+
+## The base
+
+| option | verdict |
+|---|---|
+| The last merge between the two directories, which `GET /v1/merge` returned | Wrong for siblings, for a merge through a third branch, and after merges that crossed. Removed before any release. |
+| Integration records for each file, as in Perforce | They cost a record a file for each merge. |
+| **The graph of branches and merges** | Built. A directory's trees are a chain, so a tree's ancestors are one number for each directory, and all bases follow from three passes over the edges. |
+
+The server walks the graph, with one scan of each depot's merges, and gives a directory that the token cannot read an opaque name. Walking it in the client would have lost the merges that passed through
+a hidden branch, and brought undone changes back. A branch of copies has no record, so the client adds its edge from its first change. If the token cannot read such a branch, its source is missing from the graph.
+
+Several bases are merged first, as git does. What conflicts there equals neither side, so two different decisions conflict again.
+A merge of subdirectories of two branches is refused: the next merge of the whole would not know of it.
+
+## The files
+
+The merge is decided on saved trees: each is compared with the source's, and only the differing files are loaded. The workspace must be current only in the files that change, since a busy depot never lets all be.
+The cost follows the changes since the branch point, not since the last merge; a branch of copies reads whole trees.
+
+| files are the same by | needed for |
+|---|---|
+| their id | nearly all |
+| their *root*, the id before any copy between branches | branches of copies, and a file that arrives at a path which another leaves |
+| their path, with half of their lines in common | a file that both sides added |
+| the id of the deletion at the old path, with the same test | such a file after a rename. Without the test, a file that had only reused the path matched |
+| their content | a deletion and a later addition |
+
+## The record
+
+Whatever a recorded merge lacks is never offered again. So the pending merge lists its files, the executor marks those that another command reverts, and only a whole save records it.
+Comparing values at the save was not enough: after `revert` and a new edit, a file looks merged.
+
+Two concurrent merges can each be right and together wrong: one brings a change, and the other starts after the source has reverted it, so it has nothing to write. The save checks its bases again.
+For the remaining race, the record has the destination's number, and every reader ignores a merge whose bases had changed by its own number. Its files then count as picked until the next merge. A lock would have
+prevented that, but costs two WAN round trips, and a killed client would block everyone's merges.
+
+A merge without a difference deletes an unused path. Saving a file again, which was the plan, could conflict with someone's edit or lock.
+
+## Agreement with git
+
+`tests/system/branches` stores each file in git as two blobs under its id, so git merges renames exactly and picks the bases itself. It excuses a refusal in two cases: bases that conflict with each other, and a pick of a file
+that is absent at a path which the branch has used. It models the three rules in which a pick differs by design. [What it found](../bugs/workspace/picks-matched-files-by-path.md).
+
+`experiments/branch-merges/replay.py` replays each merge whose sides share a path or rename a file, from its one base:
+
+| repository | replayed | git's tree | git's conflicts | other |
+|---|--:|--:|--:|--:|
+| pallets/flask, last 900 merges | 185 | 112 | 68 | 5 |
+| godotengine/godot-demo-projects, last 400 | 55 | 55 | 0 | 0 |
+
+In three of the five, `save` had found a rename that git misses, so the edit follows the file. In two, both sides made nearly the same edit, which git's diff aligns and ours reports as an overlap.
+
+## Switch
+
+An inherited version has another id in each branch, so all records of the state change, even if no file does.
+
+| option | verdict |
+|---|---|
+| Change the prefix and sync | A sync takes the old parents for lost versions, and keeps the files. |
+| Translate ids when they are read | It would cost only the difference. But an id is a hash of its source's, so the way back needs that source in every record and page. Not built. |
+| **Write the difference, then replace the state** | Built. One setting keeps other commands out in between, and a repetition compares values, so it can go to any branch. |
+
+`experiments/branch-merges/measure.sh`: 100 of 100,000 files differ, on tmpfs, in the `dev` profile, with a load average of 100 to 170 on 32 cores. Medians of 6 alternating runs, and of 3 for `merge`:
+
+| | wall s | CPU s |
+|---|--:|--:|
+| `status`, which is one scan | 0.23 | 0.47 |
+| `switch` | 0.98 | 1.20 |
+| `git switch` | 0.28 | 0.34 |
+| `merge` | 0.25 | 0.15 |
+
+**The switch misses its goal** of one scan plus the difference, and Lore's 143 ms on a quiet machine. In one trace, the scan took 0.18 s, the rest of the listing and its comparison 0.16 s, and the new state 0.45 s,
+of which 0.24 s are one thread's commit. Joining the state with the listing on all cores gained nothing that this load could show. Only translated ids would remove that work.
