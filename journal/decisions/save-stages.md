@@ -64,6 +64,14 @@ So the wait fell by about a tenth, **three files still miss at the median**, and
 The last change has a cost. The third site's copy now follows the acknowledgement, so a first version that starts within about 300 ms shares the link with it: an FBX then took 518 to 562 ms
 against 376 to 443. In those runs the third site's push also began with a measured window, which defeats its yielding and probably explains the 517. That was removed and not timed again.
 
+## Traces at full size
+
+Three sites of twelve nodes at 500 saves a second, with only the first four rows above. The slowest saves took five times their limit, in two ways:
+
+- The holder's job waited up to 750 ms for the preload of a cold base. A client's hint ran as repair, whose steps are due up to 2 s later than a save's. It still waits in the queue of repair, but its steps are now those
+  of a save. **Not timed**, since it shows only on a saturated node.
+- A compressed file without a cached base took 400 to 800 ms to upload whole. That remains after an eviction from the client's cache.
+
 ## What failed
 
 | attempt | result |

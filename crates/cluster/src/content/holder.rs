@@ -91,6 +91,12 @@ impl Request for PreloadBase {
             Some(_) => JobContext::from_class(JobClass::Repair),
             None => JobContext::get_current(),
         };
+        // A hint takes no slot from a save. But the insert waits for a rebuild that has begun.
+        let rebuild_context = match user {
+            Some(_) => JobContext::from_class(JobClass::Save),
+            None => JobContext::get_current(),
+        };
+        rebuild_context.raise_size(size);
         if user.is_some() {
             holder.store.record_use((key, hash));
         }
@@ -99,7 +105,7 @@ impl Request for PreloadBase {
             let preload = move |holder: &Holder| {
                 holder.promote_spare((key, hash));
                 let _ = holder.store.access_content((key, hash), |store| match base_use {
-                    BaseUse::Rebuild => store.prepare_base(key, hash),
+                    BaseUse::Rebuild => rebuild_context.run_sync(|| store.prepare_base(key, hash)),
                     BaseUse::Checksum => store.prepare_links(key, hash),
                 });
                 drop(guard);
