@@ -13,7 +13,7 @@ A studio had one `cherry-pick` for each change, and picking a branch's catch-up 
 The server walks the graph, with one scan of each depot's merges, and gives a directory that the token cannot read an opaque name. Walking it in the client would have lost the merges that passed through
 a hidden branch, and brought undone changes back. A branch of copies has no record, so the client adds its edge from its first change. If the token cannot read such a branch, its source is missing from the graph.
 
-Several bases are merged first, as git does. What conflicts there equals neither side, so two different decisions conflict again.
+Several bases are merged first, as git does. What conflicts there equals neither side, so two different decisions conflict again. At first a file that both had added kept one side's path, and the oracle found the missed conflict in one of 70 histories.
 A merge of subdirectories of two branches is refused: the next merge of the whole would not know of it.
 
 ## The files

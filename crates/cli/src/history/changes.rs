@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::Args;
 use deltastore_client::{
     BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client, Error,
-    FileDifference, normalize_prefix,
+    FileDifference, ignore_error, normalize_prefix,
 };
 use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, TreeVersion};
 use deltastore_model::{ErrorCode, FilePath, Origin};
@@ -281,7 +281,8 @@ async fn create_patches(
         let source = to.copied_from.as_ref().filter(|_| to.origin == Some(Origin::Rename));
         let from = match (source, to.parents.first()) {
             (Some(source), _) => {
-                vec![client.get_version(&FilePath::parse(&source.path)?, source.id).await?]
+                let from = client.get_version(&FilePath::parse(&source.path)?, source.id).await;
+                Vec::from_iter(ignore_error(from, ErrorCode::Forbidden)?)
             }
             (None, Some(&id)) => vec![client.get_version(&to.path, id).await?],
             (None, None) => Vec::new(),

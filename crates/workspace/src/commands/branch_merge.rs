@@ -14,6 +14,7 @@ use deltastore_model::{ErrorCode, fold_path};
 use crate::commands::branch_merge::matching::Triple;
 use crate::commands::branch_merge::pending::{finish_writes, restart_merge, summarize_merge};
 use crate::commands::branch_merge::trees::{Differences, load_differences};
+use crate::commands::held_locks::check_unlocked;
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{
     check_affected_files, check_replaced_files, execute_merge, plan_merge,
@@ -33,13 +34,13 @@ use crate::state::pending_merge::{MergedPath, PendingMerge};
 use crate::state::setting;
 use crate::workspace::Workspace;
 
-/// Fails unless the token may do what the record of the merge needs.
-async fn check_rights(depot: &Depot<'_>, source: &Prefix) -> Result<()> {
+/// Fails unless the token may do what the record of the merge needs. Returns its user.
+async fn check_rights(depot: &Depot<'_>, source: &Prefix) -> Result<String> {
     let identity = depot.cluster.get_identity().await?;
     let (own, other) =
         (Rights::new(&depot.prefix, identity.clone()), Rights::new(source, identity));
     if other.readable.is_all() && own.writable.is_all() {
-        return Ok(());
+        return Ok(own.user);
     }
     let message = format!(
         "a merge needs the right to read all of source={:?} and to write all of destination={:?}; \
@@ -170,7 +171,7 @@ pub async fn merge_branch(
     restart_merge(workspace, depot, &source, is_dry_run).await?;
     let constraints = load_constraints(workspace)?;
     check_unpinned(&depot.prefix, &constraints.pins, [""].into_iter())?;
-    let (source_position, own_position, ()) = futures::try_join!(
+    let (source_position, own_position, user) = futures::try_join!(
         cluster.get_current_position(source.as_str()),
         cluster.get_current_position(depot.prefix.as_str()),
         check_rights(depot, &source)
@@ -220,6 +221,8 @@ pub async fn merge_branch(
     let MergePlan { mut plan, added_paths, conflicts, .. } = planned;
     merge.conflicts = conflicts;
     let edit = if is_dry_run {
+        let lock_keys = constraints.admit_plan(&plan)?.needed.into_keys().collect();
+        check_unlocked(workspace, depot, lock_keys, &user).await?;
         let respelled = plan.respelled_paths.iter().map(|path| FileChange {
             path: path.clone(),
             kind: ChangeKind::Modified,

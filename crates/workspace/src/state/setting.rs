@@ -35,6 +35,8 @@ impl<T> Setting<T> {
 }
 
 pub const PREFIX: Setting<String> = Setting::new("\0prefix");
+/// The prefixes before the last switches, the latest first.
+pub const FORMER_PREFIXES: Setting<Vec<String>> = Setting::new("\0former_prefixes");
 /// Where the workspace was when it was last opened.
 pub const ROOT: Setting<String> = Setting::new("\0root");
 /// A random value that is replaced whenever `ROOT` is. Only a copy of the workspace shares it.

@@ -17,6 +17,8 @@ use crate::state::sentinels::Sentinel;
 use crate::state::{State, Update, encode_file, setting};
 
 const CHUNK_FILE_COUNT: usize = 2048;
+/// `save --loaded` may send a request for each.
+const FORMER_PREFIX_COUNT_MAX: usize = 8;
 
 /// The settings that describe the directory on disk, and so hold in any branch.
 const KEPT_SETTINGS: [&str; 7] = [
@@ -128,6 +130,11 @@ impl State {
             }
         }
         update.put_setting(setting::APPLIED_PATTERNS, &patterns);
+        let mut former = self.get_or_default(setting::FORMER_PREFIXES)?;
+        former.retain(|prefix| prefix != old.as_str());
+        former.insert(0, old.as_str().into());
+        former.truncate(FORMER_PREFIX_COUNT_MAX);
+        update.put_setting(setting::FORMER_PREFIXES, &former);
         update.put_setting(setting::PREFIX, &new.as_str().into());
         update.put_setting(setting::LOCKS, &Default::default());
         update.put_setting(setting::SENTINELS, &Vec::from_iter(sentinel));

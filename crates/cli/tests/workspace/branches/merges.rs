@@ -195,6 +195,7 @@ fn a_refused_merge_changes_nothing() {
     check_refusal(&partial, "game/main", 1, "does not include");
     partial.run_json(&["lock", "art/image"], 0);
     check_refusal(&dash, "game/main", 3, "locked");
+    dash.run_json(&["merge", "game/main", "--dry-run"], 3);
     partial.run_json(&["unlock", "art/image"], 0);
     dash.write_file("text", "unsaved");
     check_refusal(&dash, "game/main", 1, "unsaved");
@@ -256,6 +257,9 @@ fn blame_show_and_get_follow_a_file_through_a_branch_and_a_rename() {
     assert!(patches["game/dash/moved"].as_str().unwrap().contains(" 5\n+last"), "{patches}");
     assert_eq!(list_numbers(&["game/dash/moved"]), [1, 3, 1, 1, 1, 4]);
     assert_eq!(list_numbers(&["game/dash/text", "--change", "3"]), [1, 3, 1, 1, 1]);
+    let restricted = dash.use_token(&dash.create_token(&["--read=game/dash/moved"]));
+    let shown = restricted.run_text(&["show", "4", "-p", "--prefix", "game/dash/moved"], 0);
+    assert!(shown.contains("+two"), "{shown}");
     main.run_text(&["blame", "art/image"], 1);
     assert_eq!(dash.run_text(&["get", "game/dash/text", "--change", "2"], 0), TEXT);
     assert!(dash.run_text(&["get", "moved", "--change", "3"], 1).contains("does not exist"));
@@ -298,4 +302,24 @@ fn undoing_a_merged_rename_over_a_directory_is_no_stale_edit() {
     dash.run_json(&["undo", "4"], 0);
     save_all(&dash, 0);
     assert_eq!(dash.take_snapshot(), expected);
+}
+
+#[test]
+fn opposite_decisions_in_crossed_merges_conflict_again() {
+    let (_cluster, main, dash) = start_branches();
+    main.save_file("new", "new", 0);
+    dash.run_json(&["cherry-pick", "game/main", "3"], 0);
+    save_all(&dash, 0);
+    dash.run_json(&["mv", "new", "moved"], 0);
+    save_all(&dash, 0);
+    main.run_json(&["merge", "game/dash", "--on-conflict", "keep"], 0);
+    dash.run_json(&["merge", "game/main", "--on-conflict", "keep"], 0);
+    save_all(&main, 0);
+    save_all(&dash, 0);
+    for (user, source) in [(main, "game/dash"), (dash, "game/main")] {
+        assert_eq!(
+            list_fields(&user.run_json(&["merge", source], 3)["conflicts"], "kind"),
+            ["renamed"]
+        );
+    }
 }

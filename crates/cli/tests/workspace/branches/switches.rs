@@ -88,7 +88,10 @@ fn an_edit_of_the_other_branchs_version_is_stale() {
     let mut loaded = create_content(1, 200_000);
     main.save_file("scene", &loaded, 0);
     dash.save_file("scene", [&loaded[..100_000], &create_content(2, 100_000)].concat(), 0);
+    let loaded_other = format!("other={}", main.get_heads("main/other")[0]["id"].as_str().unwrap());
     main.run_json(&["switch", "game/dash"], 0);
+    main.write_file("other", "equal in both branches when it was loaded");
+    main.run_json(&["save", "-m", "edit", "--loaded", &loaded_other], 0);
     loaded[7] ^= 1;
     main.write_file("scene", &loaded);
     assert_eq!(

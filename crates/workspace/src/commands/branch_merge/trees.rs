@@ -10,7 +10,7 @@ use crate::commands::merge::read_saved_text;
 use crate::plan::merge::sides::SavedFile;
 use crate::plan::merge_trees::{MergedFile, merge_trees};
 use crate::plan::text::{merge_texts, replace_markers};
-use crate::plan::tree::Tree as FileTree;
+use crate::plan::tree::{Tree as FileTree, TreePath};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::file_roots::FileRoots;
@@ -121,7 +121,9 @@ impl LoadedTrees<'_> {
         }
         Ok(file.map(|mut file| {
             let path = path.get_resolved().or(base.as_ref().map(|base| &base.path));
-            file.path = path.unwrap_or(&file.path).clone();
+            file.path = path
+                .cloned()
+                .unwrap_or_else(|| TreePath::new(format!("{} (conflict)", file.path.as_str())));
             file.value.mode = mode.get_resolved().copied().unwrap_or(file.value.mode);
             file
         }))

@@ -9,8 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use deltastore_client::{Download, Error, LocalBase, Result, VersionReference};
-use deltastore_model::{VersionId, fold_path};
+use deltastore_client::{Download, Error, LocalBase, Result, VersionReference, ignore_error};
+use deltastore_model::{ErrorCode, VersionId, fold_path};
 use deltastore_scheduler::Phase;
 use deltastore_system::run_blocking;
 use futures::future::join_all;
@@ -22,11 +22,12 @@ use crate::names::STATE_DIRECTORY;
 use crate::plan::WorkingFile;
 use crate::plan::save::list_saved_renames;
 use crate::plan::text::split_marked_text;
+use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
-use crate::state::Update;
 use crate::state::file::{Base, FileMode, Source};
 use crate::state::pending::PendingEntry;
 use crate::state::replacements::Replacement;
+use crate::state::{Update, setting};
 use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
 use crate::workspace_cache::find_intact_file;
@@ -78,7 +79,9 @@ pub async fn find_stale_edits(
         let named_id =
             named_id.filter(|id| !is_ambiguous || origin.file.get_base_id() != Some(*id));
         let loaded = match (named_id, file.get_merge()) {
-            (Some(id), _) => find_named_version(depot, [working, origin], &record, id).await?,
+            (Some(id), _) => {
+                find_named_version(workspace, depot, [working, origin], &record, id).await?
+            }
             // A merge of heads was compared before it was written, and has a check of its own.
             (None, Some(merge)) if !merge.heads.is_empty() => None,
             (None, _) => {
@@ -118,6 +121,7 @@ pub fn record_named_edits(
 
 /// Returns the version `id`, unless it has the content that `working` derives from.
 async fn find_named_version(
+    workspace: &Workspace,
     depot: &Depot<'_>,
     [working, origin]: [&WorkingFile; 2],
     record: &Replacement,
@@ -136,6 +140,16 @@ async fn find_named_version(
         let history = depot.fetch_history([working.key.clone(), origin.key.clone()].into()).await?;
         let heads = depot.prefix.convert_versions(&history).into_iter();
         named = heads.map(|head| (head.path, head.base)).find(|(_, base)| base.id == id);
+    }
+    // The editor may have loaded it before a `switch`.
+    let mut former_prefixes = workspace.state.get_or_default(setting::FORMER_PREFIXES)?.into_iter();
+    while let Some(prefix) = former_prefixes.next().filter(|_| named.is_none()) {
+        let version = depot
+            .cluster
+            .get_version(&Prefix::parse(&prefix)?.get_key_path(&origin.key)?, id)
+            .await;
+        named = ignore_error(version, ErrorCode::NotFound)?
+            .map(|version| (format!("/{}", version.path), Base::from_version(&version)));
     }
     let Some((path, base @ Base { value: Some(value), .. })) = named else {
         let path = &working.file.path;
