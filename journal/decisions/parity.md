@@ -60,7 +60,10 @@ Cursors in the sources' logs were rejected on paper: each log would be read elev
 | a parity node stopped for good | Compaction chose the emptiest segment, which is always the new one. I first suspected the index, and then encodings of equal length. |
 | found while reading for that | The repair of a base restores its dependants without a record, so the journal missed them. And a summary cannot tell two encodings of one length, so a slow cycle compares the members. |
 
-One seed of that build could not decode a piece on the copies, although its node was running. It ended with the compaction's fix, and I did not find its own cause.
+The independent check found two nodes whose reported lag was their uptime, under a purge each second. Each ended stripe counted as a loss of parity, which resets the lag, and a
+content whose purge had no number yet counted as uncovered. Neither does now. I did not repeat that run, so another content that waits may have contributed: one suffices to stop the lag's clock.
+
+One seed of the simulation could not decode a piece on the copies, although its node was running. It ended with the compaction's fix, and I did not find its own cause.
 
 ## Measured
 
@@ -82,4 +85,7 @@ All was covered at most 10.3 s after the last repair, and each run then lost one
 - **CPU.** About 7 ms for each stored MB and site. With three sites that is 1.5 ms for each saved MB if deltas store 1/15, and 4.5 at 1/5.
 - **Rate: not shown.** The goal is 70% of the links and disks, and this machine has neither. Each rebuilt MB moves eight through TLS and postcard, at about 3.4 ms each. At 8 Gbit/s that is 27 cores over 11 nodes and 7 at the rebuilt one, so eight-core nodes would be limited by the processor.
 
-Not measured: the p99 of saves, rotating disks, and the first pass over a large store. Small contents cost eight seeks each to decode.
+A profile of the decoding nodes is flat: half is the kernel's copies, page faults and switches, and the XOR is 1.4%. With three nodes, a stripe has two pieces: 466 MB were rebuilt at 654 MB/s, for 5.6 ms each at
+the node and at its site. There the first pass over 1,230 MB took 17 s from the start, in under 110 MB of memory a node. Its seven files got 0.77 to 1 of parity for each stored byte.
+
+Not measured: the p99 of saves, rotating disks, and the first pass over terabytes. Small contents cost eight seeks each to decode.

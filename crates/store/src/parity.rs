@@ -60,6 +60,7 @@ pub struct ParityStore {
     /// Stripes whose records failed a read, until `maintain` drops them.
     damaged_addresses: Mutex<BTreeSet<u64>>,
     loss_count: AtomicU64,
+    purged_stripe_count: AtomicU64,
     disk_bytes: AtomicU64,
 }
 
@@ -78,6 +79,7 @@ impl ParityStore {
             recovery_count: 0.into(),
             damaged_addresses: Mutex::default(),
             loss_count: 0.into(),
+            purged_stripe_count: 0.into(),
             disk_bytes: 0.into(),
         }
     }
@@ -90,6 +92,11 @@ impl ParityStore {
     /// Increases whenever pieces have lost their stripes without a request for that.
     pub fn get_loss_count(&self) -> u64 {
         self.loss_count.load(Ordering::SeqCst)
+    }
+
+    /// Increases whenever a purge has ended a stripe, whose other members are then not covered.
+    pub fn get_purged_stripe_count(&self) -> u64 {
+        self.purged_stripe_count.load(Ordering::SeqCst)
     }
 
     fn record_loss(&self) {

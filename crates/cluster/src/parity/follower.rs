@@ -18,6 +18,7 @@ use super::source::{ChangeCursor, ListEncodingChanges, ListEncodings, PAGE_LENGT
 use super::stores::ParityStores;
 use super::upkeep::Upkeep;
 use crate::content::{ContentId, Holder};
+use crate::purged_contents::PurgedContents;
 use crate::rpc::{Outcome, Rpc, View};
 use crate::worker::{Worker, WorkerState};
 
@@ -84,8 +85,11 @@ impl Progress {
         !self.queue.is_empty() || (has_slots && self.deferred_slots.is_empty())
     }
 
-    fn is_settled(&self) -> bool {
-        !self.has_due_work() && self.deferred.is_empty() && self.deferred_slots.is_empty()
+    /// A content whose purge awaits its number stays deferred, and needs no parity.
+    fn is_settled(&self, purged: &PurgedContents) -> bool {
+        !self.has_due_work()
+            && self.deferred.iter().all(|&id| purged.contains(id))
+            && self.deferred_slots.is_empty()
     }
 }
 
@@ -101,6 +105,10 @@ pub(crate) struct ParityWorker {
     /// The epoch, the incarnation and the loss digest under which the sources were compared.
     #[new(default)]
     compared_state: Option<(u64, u64, u64)>,
+    /// The stripes that purges had ended by then. Those do not hold back the reported coverage, which
+    /// would stand still for as long as purges follow each other.
+    #[new(default)]
+    purged_stripe_count: u64,
     #[new(value = "Instant::now()")]
     next_poll_time: Instant,
     /// The start of the last poll, if every source answered it.
@@ -278,7 +286,11 @@ impl Worker for ParityWorker {
                 self.sources.entry(piece.node).or_default().defer_content(piece.encoding.get_id());
             }
             let state = Some(self.read_state(view));
-            if std::mem::replace(&mut self.compared_state, state) != state {
+            let set = self.stores.store.get_set();
+            let purged_count =
+                set.disks.iter().map(|disk| disk.parity.get_purged_stripe_count()).sum();
+            if (self.compared_state, self.purged_stripe_count) != (state, purged_count) {
+                (self.compared_state, self.purged_stripe_count) = (state, purged_count);
                 self.sources.values_mut().for_each(|progress| progress.is_compared = false);
             }
             self.next_poll_time = Instant::now() + interval;
@@ -288,7 +300,7 @@ impl Worker for ParityWorker {
         self.reconcile_batch(view).await?;
         let state @ (_, _, loss_digest) = self.read_state(&self.rpc.get_view());
         if self.compared_state == Some(state)
-            && self.sources.values().all(Progress::is_settled)
+            && self.sources.values().all(|progress| progress.is_settled(&self.stores.purged))
             && let Some(time) = self.complete_poll_time
         {
             *self.stores.coverage.lock() = Some((time, loss_digest));

@@ -274,6 +274,22 @@ fn purge_during_an_outage_of_its_parity_node_is_erased_there_and_never_decoded()
     });
 }
 
+#[test]
+fn reported_lag_stays_under_a_minute_while_purges_follow_each_other() {
+    check_scenario(&[3, 1], async |world| {
+        let versions = save_files(world, (0..30).map(|_| draw_bytes(300))).await;
+        world.wait_until_covered().await;
+        for version in &versions {
+            world.purge_version(&world.get_machine("b1"), version).await.unwrap();
+            sleep_ms(1000).await;
+            for machine in world.list_site_machines("a") {
+                let lag_ms = machine.get_status().unwrap().parity_lag_ms.unwrap();
+                assert!(lag_ms < MINUTE_MS, "node={} has lag_ms={lag_ms}", machine.name);
+            }
+        }
+    });
+}
+
 /// Returns a bound of the stored bytes of the `versions` that `machine` owns.
 fn sum_sizes(versions: &[Version], machine: &Machine, world: &World) -> u64 {
     let owned = versions

@@ -221,7 +221,7 @@ impl ParityStore {
         for &id in ids {
             for location in tables.locate_content(id)? {
                 tables.end_stripe(location.address)?;
-                self.record_loss();
+                self.purged_stripe_count.fetch_add(1, Ordering::SeqCst);
             }
         }
         Ok(())
