@@ -45,6 +45,9 @@ A merge without a difference deletes an unused path. Saving a file again, which 
 `tests/system/branches` stores each file in git as two blobs under its id, so git merges renames exactly and picks the bases itself. It excuses a refusal in two cases: bases that conflict with each other, and a pick of a file
 that is absent at a path which the branch has used. It models the three rules in which a pick differs by design. [What it found](../bugs/workspace/picks-matched-files-by-path.md).
 
+After the last fixes, 184 of 185 histories of 40 steps agreed, with 650 merges, 84 of them on several bases. The other, seed 208 of `all` with copies, had a refused `undo`: two files at one path had been resolved as one,
+which kept our id, while the oracle follows the content.
+
 `experiments/branch-merges/replay.py` replays each merge whose sides share a path or rename a file, from its one base:
 
 | repository | replayed | git's tree | git's conflicts | other |
