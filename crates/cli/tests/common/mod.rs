@@ -55,12 +55,21 @@ pub struct DevCluster {
 
 impl DevCluster {
     pub fn start(site_count: usize, nodes_per_site: usize) -> Self {
+        Self::start_with_arguments(site_count, nodes_per_site, &[])
+    }
+
+    pub fn start_with_arguments(
+        site_count: usize,
+        nodes_per_site: usize,
+        arguments: &[&str],
+    ) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let cluster_directory = directory.path().join("cluster");
         let supervisor = Command::new(BINARY)
             .args(["dev", "--sites", &site_count.to_string()])
             .args(["--nodes-per-site", &nodes_per_site.to_string(), "--dir"])
             .arg(&cluster_directory)
+            .args(arguments)
             .stdout(Stdio::null())
             .stderr(Stdio::null())
             .spawn()

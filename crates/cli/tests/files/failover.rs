@@ -304,7 +304,8 @@ fn has_running_thread(pid: Pid) -> bool {
 /// Saves a workspace, sends `signal` to a holder just before the commit, and returns the first
 /// lines of the requests from then on.
 fn save_with_holder_failure(signal: Signal) -> Vec<String> {
-    let cluster = DevCluster::start(2, 3);
+    // With spare copies, the commit needs no second staging.
+    let cluster = DevCluster::start_with_arguments(2, 3, &["--set", "spare_bytes_max=0"]);
     let pid = Pid::from_raw(cluster.get_node("a2").pid).unwrap();
     let (sender, receiver) = std::sync::mpsc::channel();
     let has_failed = AtomicBool::new(false);

@@ -10,8 +10,12 @@ use parking_lot::{Condvar, Mutex};
 
 use super::holder::Holder;
 use super::name::{ContentId, ContentName};
+use super::spare_sender::ChainLinks;
 use crate::disks::SpareStore;
 use crate::rpc::Outcome;
+
+/// A shorter chain may be promoted on an async thread, which must not wait. Copying it twice is cheap.
+const EXCLUSIVE_BYTES_MIN: u64 = 2 << 20;
 
 /// The keys that are being promoted. A second caller waits for the result of the first.
 #[derive(Default)]
@@ -53,15 +57,22 @@ impl Holder {
         if self.begin_acknowledgement().is_err() {
             return;
         }
-        let outcome = self.promotions.run_exclusively(id.0, || self.copy_links(&spare, id));
-        self.schedule_handoff(id.0);
+        let (key, hash) = id;
+        let outcome =
+            spare.disk.access_contents(|store| store.list_links(key, hash)).and_then(|links| {
+                let copy = || self.copy_links(&spare, key, &links);
+                match links.iter().map(|(_, length)| length).sum::<u64>() {
+                    EXCLUSIVE_BYTES_MIN.. => self.promotions.run_exclusively(key, copy),
+                    _ => copy(),
+                }
+            });
+        self.schedule_handoff(key);
         if let Err(failure) = outcome {
             tracing::debug!(%failure, "a spare copy was not promoted");
         }
     }
 
-    fn copy_links(&self, spare: &SpareStore, (key, hash): ContentId) -> Outcome<()> {
-        let links = spare.disk.access_contents(|store| store.list_links(key, hash))?;
+    fn copy_links(&self, spare: &SpareStore, key: StorageKey, links: &ChainLinks) -> Outcome<()> {
         let held_index = links.iter().rposition(|&(hash, _)| self.has_content((key, hash)));
         if let Some((base, _)) = held_index.map(|index| links[index]) {
             self.store.access_content((key, base), |store| store.check_base(key, base))?;

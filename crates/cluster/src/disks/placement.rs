@@ -141,6 +141,10 @@ impl ContentDisks {
             let results = disk.access_contents(|store| store.insert_small_batch(&batch));
             for (index, is_stored) in indexes.into_iter().zip(results.unwrap_or_default()) {
                 stored[index] = is_stored;
+                let InsertRequest { key, expected_hash, .. } = requests[index];
+                if is_stored && JobContext::get_current_class().is_request() {
+                    expected_hash.inspect(|&hash| self.record_use((key, hash)));
+                }
             }
         }
         stored

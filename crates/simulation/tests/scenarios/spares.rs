@@ -119,6 +119,26 @@ fn cut_off_site_reads_every_version_without_its_owner() {
 }
 
 #[test]
+fn small_files_of_one_change_get_spare_copies_at_another_site() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let create_entry = |path| {
+            let content = Some(draw_bytes(30).into());
+            IntentEntry { path, parents: Vec::new(), content, copied_from: None }
+        };
+        let intent =
+            world.create_intent(list_neighbor_paths(world).take(20).map(create_entry).collect());
+        let versions = world.save_intent(&world.get_machine("b1"), &intent, false).await.unwrap();
+        wait_for_spares(world).await;
+        stop_owner(world).await;
+        let (_isolation, holders) = (isolate_site(world, "a"), list_holders(world, "a"));
+        for version in versions {
+            world.read_version(&holders[2], version.id).await.unwrap();
+        }
+        holders[0].switch_on();
+    });
+}
+
+#[test]
 fn spare_copy_costs_no_rebuild_and_counts_apart_from_contents() {
     check_scenario(&[3, 1, 1], async |world| {
         save_file(world).await;
