@@ -3,11 +3,14 @@
 import asyncio
 from random import Random
 
+import pytest
+
 from access.helpers import connect_client
 from backup.test_backup import start_cli
 from cluster import gather_results, wait_until
 from operations import MIB, create_user, open_dev, run_cli
-from shelves.helpers import clone_workspace, join_project, list_shelf_names
+from shelves.helpers import TEXT, clone_workspace, join_project, list_shelf_names
+from workspace.test_killed_commands import run_until_killed
 
 MODEL = Random(1).randbytes(6 * MIB)
 
@@ -79,6 +82,26 @@ async def test_killed_and_repeated_shelve_makes_one_shelf(tmp_path, monkeypatch)
             names.append(await ann.shelve_files())
         assert names == [f"ann/{number}" for number in range(1, 13)]
         assert await list_shelf_names(ann.client) == names[::-1]
+
+
+UNRECORDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="unshelve keeps no state")
+
+
+@pytest.mark.parametrize("is_reverted", [True, pytest.param(False, marks=UNRECORDED)])
+async def test_killed_unshelve_of_a_swap_with_a_newer_edit_can_be_repeated(tmp_path, is_reverted):
+    async with open_dev() as cluster:
+        ann = await join_project(cluster.nodes[0], tmp_path, "ann")
+        await ann.save_files({"sub/a": b"other", "b": TEXT})
+        bob = await join_project(cluster.nodes[0], tmp_path, "bob")
+        for old_path, new_path in (("sub/a", "c"), ("b", "sub/a"), ("c", "b")):
+            await ann.run_command("mv", old_path, new_path)
+        name = await ann.shelve_files()
+        await bob.save_files({"b": TEXT + b"edit"})
+        await run_until_killed(bob.client, bob.root, ".", "renameat2", "unshelve", name)
+        if is_reverted:
+            await bob.run_command("revert", ".")
+        await bob.run_command("unshelve", name)
+        assert bob.read_files() == {"sub/a": TEXT + b"edit", "b": b"other"}
 
 
 async def test_restore_keeps_shelves_their_names_and_their_deletions(tmp_path):
