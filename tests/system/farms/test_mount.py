@@ -136,6 +136,16 @@ async def test_lockable_files_and_mixed_spellings_equal_their_clone(cluster, tmp
             assert describe_tree(root) == expected, prefix
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mount reads only the ancestors")
+async def test_invalid_lockable_file_has_the_same_effect_as_in_a_clone(cluster, tmp_path):
+    admin, root = cluster.nodes[0].client, tmp_path / "mount"
+    files = {".deltastorelockable": b"*.psd\n", "a.psd": b"1", "b/.deltastorelockable": b"\xff\n"}
+    await save_change(admin, {f"invalid/{name}": content for name, content in files.items()})
+    expected = await clone_tree(admin, "invalid", tmp_path / "clone")
+    async with open_mount(admin, "invalid", root):
+        assert describe_tree(root) == expected
+
+
 @pytest.mark.parametrize("options", [(), ("--passthrough",)])
 async def test_open_files_and_directories_stay_right_across_an_update(cluster, tmp_path, options):
     admin, rng, prefix = cluster.nodes[0].client, Random(2), f"open{len(options)}/main"
