@@ -13,5 +13,6 @@ Random histories against git found these; 40 of 200 histories failed, a few of t
 
 - **Fix.** `pick/identity.rs` finds each file by its id, or else by its root among the files of its storage key. A rename or deletion that only a log leads to needs a similar content.
 - **Cost.** One pass over the state for a change that adds a file.
-- **Left.** `restore` of a directory removes a file that was elsewhere at that time, if it has since been deleted and picked into the directory. The oracle skips that step.
+- **A later fix.** `restore` of a directory removed a file that was elsewhere at that time, if it had since been deleted and picked into the directory: no rename leads back from it. `restore/returned_files.rs` now searches the restored tree by the same rule, and the oracle no longer skips that step.
+  The state's deletions would be cheaper to search, but a reused path hides one. So the workspace's whole tree is listed, only if a file that would be removed has a source in its log. That cost was not measured.
 - **Tests.** `tests/system/branches/test_random_histories.py`; seeds 19, 25, 64, 71, 125 and 135 of `picks` showed them, with an earlier generator.

@@ -217,10 +217,6 @@ class History:
             elif own and (directory == "." or own.path.startswith("e/")):
                 del expected[name]
                 # A file that was moved into the directory stays there, unless its path is needed.
-                if former and any(
-                    name not in c.tree for c in branch.commits if c.number > commit.number
-                ):
-                    return  # One that was deleted in between may count as added.
                 if former and all(file.path != own.path for file in commit.tree.values()):
                     expected[name] = replace(former, path=own.path)
         if expected != branch.get_tree() and not has_collision(expected):

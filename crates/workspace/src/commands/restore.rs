@@ -1,5 +1,6 @@
 //! `revert` and `restore`: giving working files the value of a saved version again.
 
+mod returned_files;
 pub(crate) mod spellings;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use crate::commands::observe::{
     observe_path, select_related_paths,
 };
 use crate::commands::pick::identity::find_moved_files;
+use crate::commands::restore::returned_files::add_returned_values;
 use crate::commands::restore::spellings::{fetch_parent_paths, list_former_spellings};
 use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
@@ -354,6 +356,7 @@ pub async fn restore_tree(
     );
     if !selection.is_all() {
         add_former_values(workspace, depot, selection, target, &mut files).await?;
+        add_returned_values(workspace, depot, selection, target.0, &mut files).await?;
     }
     let included = &workspace.state.get_included()?;
     let request =
