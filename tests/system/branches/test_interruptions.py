@@ -77,3 +77,18 @@ async def test_a_merge_that_loses_a_race_is_offered_again(tmp_path):
         (await send_json(client, "POST", "/v1/changes", entries=entries, merge=merge)).get_json(201)
         await run_cli(client, "merge", "game/main", cwd=dash)
         assert read_texts(dash) == ["old"] * 3
+
+
+async def test_a_refused_repetition_leaves_a_merge_with_a_moved_file_pending(tmp_path):
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+        dash = await prepare_branches(client, tmp_path)
+        await run_cli(client, "merge", "game/main", cwd=dash)
+        await run_cli(client, "mv", "a", "moved", cwd=dash)
+        (dash / "moved").write_text("new and edited")
+        await run_cli(client, "revert", "z", cwd=dash)
+        await run_cli(client, "merge", "game/main", cwd=dash, expected_status=3)
+        await run_cli(client, "resolve", "z", cwd=dash)
+        report = await run_cli(client, "save", "-m", "merge", cwd=dash)
+        assert report["merged_branch"] == "game/main/"
+        assert (dash / "moved").read_text() == "new and edited"

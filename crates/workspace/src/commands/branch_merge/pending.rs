@@ -12,7 +12,7 @@ use deltastore_model::fold_path;
 use crate::commands::executor::execute_plan;
 use crate::commands::merge::{execute_merge, plan_merge};
 use crate::commands::observe::{
-    list_undecided_paths, load_constraints, observe_keys, read_local_text,
+    find_unsaved_renames, list_undecided_paths, load_constraints, observe_keys, read_local_text,
 };
 use crate::commands::resolve::{MergeInputs, MergeTool, ResolveOptions};
 use crate::commands::restore::revert_files;
@@ -131,8 +131,13 @@ pub async fn restart_merge(
         merge.conflicts.iter().filter_map(|conflict| conflict.our_key.as_deref());
     let conflicting =
         observe_keys(workspace, conflicting_keys.filter(|key| !merge.files.contains_key(*key)))?;
-    let is_edited =
-        is_edited || merge.has_decisions || conflicting.iter().any(WorkingFile::has_unsaved_work);
+    let is_moved = find_unsaved_renames(workspace)?.iter().any(|(old_key, new_key)| {
+        merge.files.contains_key(old_key) && !merge.files.contains_key(new_key)
+    });
+    let is_edited = is_edited
+        || is_moved
+        || merge.has_decisions
+        || conflicting.iter().any(WorkingFile::has_unsaved_work);
     let is_repeated = fold_path(&merge.request.source) == fold_path(source.as_str());
     if is_repeated
         && !(is_intact || is_edited || is_dry_run)
