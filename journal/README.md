@@ -129,6 +129,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Full-size saves under load](measurements/large-save-load.md)
 - [Throughput of large sites, idle nodes and a site's rebuild](measurements/large-sites.md)
 - [Twenty million files, and one very long history](measurements/many-files.md)
+- [An independent check of merges, shelves, spare copies and parity](measurements/merge-shelves-parity-check.md)
 - [One bad node, disk or clock](measurements/one-bad-node.md)
 - [Exact deltas, one pass and few seeks on real-size files](measurements/real-size-deltas.md)
 - [The waits in a save, a sync and a clone of real-size files](measurements/real-size-transfers.md)

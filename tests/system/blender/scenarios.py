@@ -240,6 +240,19 @@ def keep_restored_work():
     yield
 
 
+def keep_newer_texture():
+    bpy.data.images["wall"].pixels[0] = 0.5
+    texture = ROOT / "ann/wall.png"
+    run_cli("ann", "edit", "wall.png")
+    content = texture.read_bytes() + b"of another program"
+    texture.write_bytes(content)
+    operators.save(message="Paint the wall")
+    yield
+    assert texture.read_bytes() == content, "the painted image has replaced a newer file"
+    run_cli("ann", "revert", "wall.png")
+    run_cli("ann", "edit", "--close", "wall.png")
+
+
 def run_scenario():
     if not SCENE.exists():
         yield from create_project()
