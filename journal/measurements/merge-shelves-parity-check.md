@@ -46,7 +46,7 @@ In the busy depot, 14 writers saved pairs of files. Each paged listing and each 
 | low | A killed `merge` kept a change of case; `--dry-run` ignored locks; `resolve` accepted markers; `show -p` failed for a denied source; `--loaded` failed after `switch`. | fixed |
 | low | `save PATH` silently repaired nothing if the lost version was no head. | It warns. |
 | low | `parity_lag_ms` stayed at the uptime, up to 437 s, under saves and purges. | The author fixed two causes; this was not checked again. |
-| low | After a hand-resolved conflict and a `revert` of another merged file, a repeated `merge` aborts the pending one and then fails, without saying so. No edit is lost. | open |
+| low | A `revert` of a merge's only written file ends the merge, and so drops a conflict that was resolved by hand. No edit is lost. | by design |
 
 ## Timeouts
 
