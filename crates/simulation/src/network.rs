@@ -62,6 +62,7 @@ pub mod request_kind {
     pub const ANNOUNCE_TERM: u8 = 45;
     pub const GET_TERM: u8 = 46;
     pub const CONFIRM_LOCKS: u8 = 57;
+    pub const FETCH_PROPOSAL: u8 = 59;
     pub const PUSH_CHUNK: u8 = 62;
     pub const CANCEL_PUSH: u8 = 63;
     /// Every kind is below this.

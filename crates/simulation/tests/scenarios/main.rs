@@ -3,6 +3,7 @@
 
 mod availability;
 mod branches;
+mod busy_depot;
 mod compressed;
 mod confirmations;
 mod dead_node;
