@@ -91,23 +91,20 @@ def check_overwrite(file: OpenFile) -> Steps:
         )
 
 
-def check_open(file: OpenFile) -> None:
+def write_scene(file: OpenFile) -> None:
     if file is not open_file.current:
         raise CommandError(f"{file.path} was closed before it was saved.")
+    bpy.ops.wm.save_mainfile()
 
 
 def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bool) -> Steps:
     patterns = used_files.compile_used_paths(file) if includes_used else []
-    locked_paths = used_files.list_read_only_paintings(file) if includes_used else []
+    if includes_used:
+        used_files.check_paintings()
     yield from check_overwrite(file)
     if file.get_base_id() and not file.status.get("open"):
         yield from mark_file(file)
-    if locked_paths:
-        (yield ["edit", "--", *locked_paths]).check_success()
-    check_open(file)
-    if includes_used:
-        used_files.write_paintings()
-    bpy.ops.wm.save_mainfile()
+    write_scene(file)
     paths = [file.path]
     if patterns:
         for change in (yield ["status"]).get_report()["files"]:
@@ -124,8 +121,6 @@ def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bo
             file.write_record()
     if not result.get_report()["changes"]:
         result.check_success()
-    if locked_paths:
-        yield ["edit", "--close", "--", *locked_paths]
     count = len(result.document["files"])
     file.notice = f"Saved {count} file{'' if count == 1 else 's'} at two sites."
     for conflict in result.document["conflicts"]:

@@ -2,9 +2,7 @@
 
 import os
 import re
-import stat
 from pathlib import Path
-from typing import Any
 
 import bpy
 
@@ -41,26 +39,11 @@ def compile_used_paths(file: OpenFile) -> list[re.Pattern[str]]:
     return [re.compile(create_pattern(path, is_sequence)) for path, is_sequence in paths if path]
 
 
-def list_painted_images() -> list[Any]:
-    return [image for image in bpy.data.images if image.is_dirty and image.type == "IMAGE"]
+def check_paintings() -> None:
+    """Fail for an image that was painted in Blender, since writing the scene does not write it.
 
-
-def list_read_only_paintings(file: OpenFile) -> list[str]:
-    """Return the paths of the painted images that need a lock before they can be written."""
-    paths = []
-    for image in list_painted_images():
-        if not image.packed_file and (path := find_relative_path(file, image.filepath)):
-            pattern = create_pattern(Path(path).name, is_sequence=False)
-            for location in (file.root / path).parent.glob("*"):
-                is_tile = re.fullmatch(pattern, os.path.normcase(location.name))
-                if is_tile and not location.stat().st_mode & stat.S_IWUSR:
-                    paths.append(location.relative_to(file.root).as_posix())
-    return paths
-
-
-def write_paintings() -> None:
-    """Write or pack each image that was painted in Blender, which writing the scene does not."""
-    if bpy.ops.image.save_all_modified.poll():
-        bpy.ops.image.save_all_modified()
-    if images := list_painted_images():
-        raise CommandError(f"Nothing was saved. Save the image {images[0].name} first.")
+    The add-on does not write it either, because its file may have newer work by now.
+    """
+    for image in bpy.data.images:
+        if image.is_dirty and image.type not in ("RENDER_RESULT", "COMPOSITING"):
+            raise CommandError(f"Nothing was saved. Save or reload the image {image.name} first.")

@@ -219,10 +219,15 @@ def save_textures():
     bpy.data.images["wall"].pixels[0] = 0.5
     operators.save(message="Paint the wall")
     yield
+    assert "the image wall first" in get_file().notice and not list_heads()[0]["parents"]
+    (ROOT / "ann/wall.png").chmod(0o644)
+    bpy.data.images["wall"].save()
+    operators.save(message="Paint the wall")
+    yield
     assert get_file().notice == "Saved 6 files at two sites.", get_file()
     unsaved_paths = [file["path"] for file in run_cli("ann", "status")["files"]]
     assert unsaved_paths == ["fire3_0001.png", "notes.txt"]
-    assert (len(run_cli("ann", "log", "wall.png")["versions"]), list_holders()) == (2, ["ann"])
+    assert len(run_cli("ann", "log", "wall.png")["versions"]) == 2
 
 
 def keep_restored_work():

@@ -192,9 +192,14 @@ impl Replicator {
             return Ok(false);
         }
         self.catalog.access_store(Catalog::check_reserve)?;
+        // A cached proposal may be ahead of its changes.
         let suffix = match self.find_proposal(partition, head)? {
-            Some(suffix) => suffix,
-            None => Box::pin(self.fetch_suffix(view, partition, base, source)).await?,
+            Some(suffix)
+                if self.list_missing_changes(suffix.list_change_ids()).await?.is_empty() =>
+            {
+                suffix
+            }
+            _ => Box::pin(self.fetch_suffix(view, partition, base, source)).await?,
         };
         self.apply_log_entries(partition, suffix.entries).await.map(|()| true)
     }

@@ -7,7 +7,7 @@ use deltastore_model::{
     FilePath, LockAction, LockOutcome, LockOwner, LockRequest, LockRequestId, NumberQuery,
 };
 use deltastore_simulation::random::draw_bytes;
-use deltastore_simulation::request_kind::{COMPARE_RANGES, FETCH_PROPOSAL, SUBMIT_COMMAND};
+use deltastore_simulation::request_kind::{COMMIT, COMPARE_RANGES, FETCH_PROPOSAL, SUBMIT_COMMAND};
 use deltastore_simulation::{IntentEntry, World};
 use futures::future::join_all;
 
@@ -39,25 +39,27 @@ async fn save_new_file(world: &World, index: u64) {
 }
 
 #[test]
-fn feed_beside_many_saves_needs_no_reconciliation() {
+fn feed_beside_commits_in_flight_needs_no_reconciliation() {
     check_scenario(&[3, 1], async |world| {
         join_all((0..10).map(|index| save_new_file(world, index))).await;
         let reader = world.get_machine("a1");
         let mut checkout = world.list_files(&reader, "depot/").await.unwrap();
-        let saves = join_all((10..150).map(async |index| {
-            sleep_ms(2 * index).await;
-            save_new_file(world, index).await;
-        }));
-        let polls = async {
-            for _ in 0..20 {
+        let load = async {
+            for index in 10..40 {
+                let absent = ["a1", "a2", "a3"][index as usize / 3 % 3];
+                let _delay = world.delay_messages(move |message| {
+                    message.request_kind == COMMIT
+                        && !message.is_reply
+                        && *message.receiver.name == *absent
+                });
+                save_new_file(world, index).await;
                 checkout = world.follow_feed(&reader, checkout).await.unwrap();
-                sleep_ms(20).await;
             }
         };
-        let load = async { tokio::join!(biased; saves, polls) };
         let count = count_requests(world, ("a", COMPARE_RANGES), load).await;
+        eprintln!("COUNT {count}");
         // Anti-entropy sends a few.
-        assert!(count < 10, "count={count}");
+        assert!(count < 5, "count={count}");
     });
 }
 
