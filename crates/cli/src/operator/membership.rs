@@ -32,7 +32,7 @@ pub enum NodeCommand {
     /// Remove a node once it has handed its content to the others
     Remove {
         name: String,
-        /// The node will not return; its content is fetched from other sites
+        /// The node will not return; its content is rebuilt from parity or fetched from other sites
         #[arg(long)]
         dead: bool,
     },
