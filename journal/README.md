@@ -15,6 +15,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The Blender add-on](decisions/blender-add-on.md)
 - [Merging and switching branches](decisions/branch-merges.md)
 - [A branch is one entry of the depot log](decisions/branches.md)
+- [A busy depot with a slow replica](decisions/busy-depot.md)
 - [Cached heads](decisions/cached-heads.md)
 - [The catalog's records and keys](decisions/catalog-layout.md)
 - [Converting only the streams that changed](decisions/changed-streams.md)
