@@ -96,7 +96,7 @@ Each row is one run on other machines than the last, with p50 and p99 of wait / 
 
 **The three catalog replicas end first.** They also hold a twelfth of the contents each. At twice the load, or beside the mounts, they use 4 to 5 cores, and a call that costs microseconds waits 100 to 300 ms there.
 
-**The mounts did not finish.** Five million files took 245 s to save. None of the 300 had listed its tenth and read its 1% when they were stopped, 150 s after their start. A mount lists in series, and a page took 137 ms on average at the node.
+**The mounts did not finish.** Five million files took 245 s to save. None of the 300 had listed its tenth and read its 1% when they were stopped, about 140 s after their start. A mount lists in series, and a page took 137 ms on average at the node.
 Fifty mounts also kept most of a machine's eight cores busy, so the test was too small on that side.
 
 ## What stands in the way
