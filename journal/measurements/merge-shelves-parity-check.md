@@ -37,7 +37,7 @@ In the busy depot, 14 writers saved pairs of files. Each paged listing and each 
 
 | severity | finding | state |
 |---|---|---|
-| loss | The first fix of the omitted painting, two rows below, wrote a painted image over a newer file: another program's unsaved work, or a colleague's synced version. | open; `keep_newer_texture` is expected to fail |
+| loss | The first fix of the omitted painting, two rows below, wrote a painted image over a newer file: another program's unsaved work, or a colleague's synced version. | fixed: the add-on writes no image, and refuses while one is unsaved |
 | wrong answer | `unshelve` gave the copy `Dir/Hero.txt` its folded path, which `save` then stored. | fixed |
 | wrong answer | Blender's Save Version omitted UDIM tiles, frames of sequences and painted images, and reported success. | fixed |
 | medium | Save Version overwrote what `unshelve` had written under the open scene. | fixed |
@@ -59,7 +59,7 @@ In the busy depot, 14 writers saved pairs of files. Each paged listing and each 
 | test | change | judgement |
 |---|---|---|
 | the simulation's `has_true_time` | A retried save may have a raised time from its first attempt on. | Weaker, but it now equals the documented rule. |
-| `listing_includes_a_change_that_is_restamped_during_the_repair` | It lists all depots instead of one. | Weaker: the new path for one partition no longer meets this restamp. |
+| `listing_includes_a_change_that_is_restamped_during_the_repair` | It lists all depots instead of one. | Weaker: the new path for one partition no longer met this restamp. A second test now covers it. |
 | `large_tree_shares_its_pages…` | Exactly 2 built pages became 2 plus the repeated requests. | Weaker only if a request is repeated. |
 | the simulation's `dead_node` | The bounds of two and three round trips left with forwarding. | With a spare copy the bound is one. Without one, no test bounds them. |
 | `tests/system/branches/histories.py` | It saves edits with `--trust-parents`, and accepts a refusal at a reused path or after conflicting bases. | Weaker than its first version; a wrong tree still fails. |

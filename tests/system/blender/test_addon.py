@@ -22,14 +22,7 @@ SCENARIOS = Path(__file__).with_name("scenarios.py")
         ["use_old_versions"],
         ["save_textures"],
         ["keep_restored_work"],
-        pytest.param(
-            ["keep_newer_texture"],
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="Save Version writes a painted image over a newer file",
-            ),
-        ),
+        ["keep_newer_texture"],
     ],
     ids=str,
 )

@@ -1,20 +1,45 @@
 //! What a quorum of one site answers while its replicas differ.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_model::{ErrorCode, FilePath, Name, Partition};
-use deltastore_simulation::IntentEntry;
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
     CAST_LOG_VOTE, COMMIT, COMPARE_RANGES, FETCH_CHANGES, FETCH_LOG_ENTRIES, GET_ROOTS, LEARN_LOG,
 };
+use deltastore_simulation::{Envelope, IntentEntry};
 
 use crate::support::*;
 
-/// a3 lacks a change, and a retry moves it to an earlier time between two steps of a3's pull.
+/// A listing of all depots pulls by ranges of time.
 #[test]
 fn listing_includes_a_change_that_is_restamped_during_the_repair() {
+    check_restamp_during_listing("", || {
+        let has_compared = AtomicBool::new(false);
+        move |message| match message.is_reply {
+            _ if message.request_kind != COMPARE_RANGES => false,
+            true => {
+                has_compared.fetch_or(*message.receiver.name == *"a3", Ordering::Relaxed);
+                false
+            }
+            false => *message.sender.name == *"a3" && has_compared.load(Ordering::Relaxed),
+        }
+    });
+}
+
+/// A listing of one depot fetches the recent changes that it lacks.
+#[test]
+fn listing_includes_a_recent_change_that_is_restamped_during_its_fetch() {
+    check_restamp_during_listing("depot/", || {
+        |message| message.request_kind == FETCH_CHANGES && *message.sender.name == *"a3"
+    });
+}
+
+/// a3 lacks a change, and a retry moves it to an earlier time at the message that the rule selects.
+fn check_restamp_during_listing<R: Fn(&Envelope) -> bool + Send + Sync + 'static>(
+    prefix: &str,
+    create_rule: impl Fn() -> R,
+) {
     check_scenario(&[3, 1, 1], async |world| {
         let (versions, _) = save_history(world, "a1", 60).await;
         world.set_clock_offset(&world.get_machine("c1"), -600_000_000);
@@ -31,25 +56,12 @@ fn listing_includes_a_change_that_is_restamped_during_the_repair() {
         let intent = create_intent(world, versions.last(), draw_bytes(50));
         let version = retry_save(world, "a1", &intent).await;
         drop(no_fetches);
-        let has_compared = Arc::new(AtomicBool::new(false));
-        let restamp = intercept_messages(
-            world,
-            move |message| match message.is_reply {
-                _ if message.request_kind != COMPARE_RANGES => false,
-                true => {
-                    has_compared.fetch_or(*message.receiver.name == *"a3", Ordering::Relaxed);
-                    false
-                }
-                false => *message.sender.name == *"a3" && has_compared.load(Ordering::Relaxed),
-            },
-            async {
-                retry_save(world, "c1", &intent).await;
-                sleep_ms(500).await;
-            },
-        );
+        let restamp = intercept_messages(world, create_rule(), async {
+            retry_save(world, "c1", &intent).await;
+            sleep_ms(500).await;
+        });
         let reader = world.get_machine("a3");
-        // A listing of one partition would fetch the change by its id, without a pull.
-        let (checkout, ()) = tokio::join!(world.list_files(&reader, ""), restamp);
+        let (checkout, ()) = tokio::join!(world.list_files(&reader, prefix), restamp);
         assert_eq!(checkout.unwrap().list_heads()[0].id, version.id);
     });
 }
