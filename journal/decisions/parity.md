@@ -89,3 +89,8 @@ A profile of the decoding nodes is flat: half is the kernel's copies, page fault
 the node and at its site. There the first pass over 1,230 MB took 17 s from the start, in under 110 MB of memory a node. Its seven files got 0.77 to 1 of parity for each stored byte.
 
 Not measured: the p99 of saves, rotating disks, and the first pass over terabytes. Small contents cost eight seeks each to decode.
+
+## The scrub skipped the index
+
+Seed 7300794, one of 1,200 fresh ones, ended with a content that no parity decoded. The first guess was that the content, whose save was never acknowledged, had not been covered. That was wrong: a byte of the parity's index had flipped in a
+block that the node had cached. The node went on reporting full coverage, and would have lost the stripe's location at its next start. The scrub read only the stripes. It now reads the index after them, as the content store's does.

@@ -92,6 +92,14 @@ impl Fixture {
         );
     }
 
+    fn scrub_and_repair(&self) {
+        let mut start = Some(0);
+        while let Some(address) = start {
+            start = self.store.scrub(address, 4 << 10).unwrap_or(None);
+        }
+        self.run_maintenance();
+    }
+
     fn erase_purged(&self) {
         let ids = Vec::from_iter(self.purged.iter().copied());
         while self
@@ -186,14 +194,24 @@ fn faults_leave_only_correct_stripes_and_no_trace_of_a_purged_content() {
             let is_purged = |window: &[u8]| fixture.purged.iter().any(|(_, hash)| hash.0 == window);
             assert!(!bytes.windows(32).any(is_purged), "seed={seed}");
         }
-        for _ in 0..2 {
-            let mut start = Some(0);
-            while let Some(address) = start {
-                start = fixture.store.scrub(address, 4 << 10).unwrap_or(None);
-            }
-            fixture.run_maintenance();
-        }
+        (0..2).for_each(|_| fixture.scrub_and_repair());
         assert!(fixture.list_covered().is_disjoint(&fixture.purged), "seed={seed}");
+        fixture.check_stripes();
+    }
+}
+
+#[test]
+fn scrub_finds_damage_of_an_index_block_that_is_cached() {
+    for seed in 0..20 {
+        let mut fixture = Fixture::new(seed);
+        (0..30).for_each(|_| assert!(fixture.add_piece().is_some()));
+        fixture.run_maintenance();
+        fixture.check_stripes();
+        let expected = fixture.list_covered();
+        assert!(fixture.disk.flip_random_byte(|name| name.ends_with(".run")).is_some());
+        fixture.scrub_and_repair();
+        fixture.reopen_after_crash();
+        assert_eq!(fixture.list_covered(), expected, "seed={seed}");
         fixture.check_stripes();
     }
 }

@@ -17,6 +17,8 @@ const GARBAGE_DIVISOR: u64 = 8;
 const SEGMENT_GARBAGE_DIVISOR: u64 = 256;
 const STEP_BYTES: u64 = 4 << 20;
 const STEP_STRIPE_COUNT: usize = 256;
+/// A scrub's start from this value on is a cursor of the index, and no address.
+const INDEX_SCRUB_START: u64 = 1 << 63;
 
 struct ErasureCursor {
     digest: u64,
@@ -142,21 +144,25 @@ impl ParityStore {
         tables.log.sync().map(|()| true)
     }
 
-    /// Checks about `byte_budget` bytes of stripes from the address `start`, which is 0 at first.
-    /// Returns the next start, or `None` at the end. `maintain` drops the damaged stripes.
+    /// Checks about `byte_budget` bytes of the stripes and then of the index from `start`, which is 0 at
+    /// first. Returns the next start, or `None` at the end. `maintain` repairs the damage.
     pub fn scrub(&self, start: u64, byte_budget: u64) -> Result<Option<u64>> {
         self.access_tables(|tables| {
-            let (mut next_start, mut read_bytes) = (None, 0);
+            if let Some(cursor) = start.checked_sub(INDEX_SCRUB_START) {
+                let next_cursor = tables.index.scrub(cursor, byte_budget)?;
+                return Ok(next_cursor.map(|cursor| INDEX_SCRUB_START + cursor));
+            }
+            let (mut next_start, mut read_bytes) = (INDEX_SCRUB_START, 0);
             for address in tables.list_addresses(start..u64::MAX, STEP_STRIPE_COUNT)? {
                 let Some(stripe) = tables.get_stripe(address)? else { continue };
                 let parity = self.read_current_parity(tables, &stripe)?;
                 (next_start, read_bytes) =
-                    (Some(address + 1), read_bytes + parity.map_or(0, |bytes| bytes.len()));
+                    (address + 1, read_bytes + parity.map_or(0, |bytes| bytes.len()));
                 if read_bytes as u64 >= byte_budget {
                     break;
                 }
             }
-            Ok(next_start)
+            Ok(Some(next_start))
         })
     }
 
