@@ -86,3 +86,40 @@ Only the new build's run without a fault had idle waits, of at most 70 s. Cells 
 - The slowest saves are still those of the PNG, at 310 to 390 ms; see [time slices](../decisions/time-slices.md#what-decides-the-p99-now).
 - The host delayed the virtual CPUs four times as long in rounds 1 and 3 of the new build as in round 2, whose figures are the best.
 - Not measured: twice the load, the default duration, and the later commits, among them the workspace's new `sync`.
+
+## After spare copies and parity
+
+`1903378c` against `dd95bd8f`, alternately on an idle machine, `--duration-s 55`, seeds 1 to 3, one recording of a new seed, and no warm-up. No command failed. Cells are seeds 1; 2; 3, with 190 to 223 edits in a run, so a p99 is the second or third worst.
+
+| | `dd95bd8f` | `1903378c` |
+|---|---|---|
+| `save` of edits: p50 | 0.81; 0.82; 0.86 | 0.86; 0.81; 0.86 |
+| p99 | 1.81; 1.68; 2.06 | 1.64; 1.40; 2.05 |
+| `save` with a first version: p99 | 1.38; 1.30; 1.35 | 1.24; 1.27; 1.74 |
+| `sync` of edits: p50 | 0.52; 0.57; 0.56 | 0.55; 0.45; 0.52 |
+| p99 | 1.90; 1.30; 1.61 | 3.06; 1.18; 1.86 |
+| bisection step: p99 | 2.29; 1.23; 1.20 | 2.45; 1.53; 1.05 |
+| `clone`: worst | 1.85; 1.40; 1.27 | 2.86; 1.30; 1.46 |
+| saved MB/s | 540; 399; 463 | 555; 398; 457 |
+| nodes' CPU ms/MB during the load | 11.4; 12.3; 10.9 | 14.8; 14.5; 13.5 |
+| seed 3, from idle to idle | 17.4 | 19.9 |
+| stored kB/MB, without spares and parity | 52.7; 72.4; 81.0 | 57.4; 71.0; 78.1 |
+| peak of the tmpfs, GiB | 40; 42; 38 | 65; 66; 61 |
+
+- **No gain in latency shows**: the ranges overlap, and the worst run of syncs is the new build's.
+- **The nodes' CPU time rose by 18 to 31% for every seed**, and the space by 23 to 25 GiB. Spare copies and parity are the likely cause; neither was isolated.
+- The slowest saves by ratio are edits of the 25 MB and 1.4 MB files, in both builds.
+
+`2ca761b9` ran with a node killed or paused from 11 s to 52 s, alternately, on another machine of the same type and with a new recording. It has no run without a fault. None of the 6,674 commands failed or took over 1 s.
+
+| p99 of wait / limit | killed | paused |
+|---|---|---|
+| `save` of edits | 2.61; 1.57; 2.11 | 1.35; 1.47; 2.00 |
+| `save` with a first version | 1.51; 1.46; 1.50 | 1.32; 1.37; 1.62 |
+| `sync` of edits | 2.88; 1.29; 2.32 | 1.69; 1.42; 1.27 |
+| bisection step | 2.81; 1.18; 0.93 | 1.56; 1.18; 0.92 |
+| `clone`: worst | 2.99; 1.46; 1.44 | 1.18; 1.43; 1.46 |
+
+- A paused node now costs no more than the noise between runs. In each run with a kill, the worst save coincides with the node's restart, not with its death.
+- The host delayed the virtual CPUs of the first run with a kill for 86 s, and those of the other two for under 5 s.
+- The backlog grew to 156 to 206 items while the node was away. Its drain was not measured.
