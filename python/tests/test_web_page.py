@@ -733,4 +733,6 @@ def test_shelf_is_listed_compared_and_downloaded(page, client, url, depot, tmp_p
     expect(page.locator("figcaption")).to_contain_text(["10 \u00d7 10", "20 \u00d7 10"])
     run_cli("shelf", "delete", name, **variables)
     page.get_by_role("link", name="Other shelves").click()
+    # The previous view, which has two status lines, stays until the next one has loaded.
+    expect(page.locator("main")).to_have_attribute("data-view", "shelves")
     expect(page.get_by_role("status")).to_have_text("No shelves.")
