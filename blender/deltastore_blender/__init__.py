@@ -8,6 +8,7 @@ bl_info = {
     "name": "deltastore",
     "description": "Lock, save and sync the open file in a deltastore workspace",
     "location": "3D Viewport > Sidebar > deltastore",
+    "version": (0, 4, 0),
     "blender": (3, 4, 0),
     "category": "System",
 }
