@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::process::{Output, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -29,6 +29,12 @@ pub fn hash_file(path: &Path) -> Result<blake3::Hash> {
     let file = rustix::fs::open(path, OFlags::NOATIME | OFlags::CLOEXEC, Mode::empty());
     let file = fs::File::from(file.with_context(|| format!("file={path:?}"))?);
     block_in_place(|| Ok(blake3::Hasher::new().update_reader(file)?.finalize()))
+}
+
+pub fn check_success(arguments: &[&str], Output { status, stdout, stderr }: &Output) -> Result<()> {
+    let [stderr, stdout] = [stderr, stdout].map(|bytes| String::from_utf8_lossy(bytes));
+    ensure!(status.success(), "arguments={arguments:?} failed with {status}: {stderr}{stdout}");
+    Ok(())
 }
 
 impl Workspace {
@@ -59,21 +65,15 @@ impl Workspace {
     /// Returns the duration of the whole process, which must succeed.
     pub async fn run_command(&self, arguments: &[&str]) -> Result<Duration> {
         let start_time = Instant::now();
-        self.run_for_stderr(arguments).await.map(|_| start_time.elapsed())
+        check_success(arguments, &self.run_for_output(arguments).await?)?;
+        Ok(start_time.elapsed())
     }
 
-    pub async fn run_for_stderr(&self, arguments: &[&str]) -> Result<String> {
+    pub async fn run_for_output(&self, arguments: &[&str]) -> Result<Output> {
         let mut command = Command::new(&self.binary);
         command.args(arguments).envs(self.environment.iter().cloned());
         command.current_dir(self.get_path("")).stdin(Stdio::null()).kill_on_drop(true);
-        let output = command.output().await?;
-        let stderr = String::from_utf8_lossy(&output.stderr);
-        ensure!(
-            output.status.success(),
-            "arguments={arguments:?} failed with {}: {stderr}",
-            output.status
-        );
-        Ok(stderr.into_owned())
+        Ok(command.output().await?)
     }
 
     /// Replaces the file `name` with `content`, synced as an editor would leave it.

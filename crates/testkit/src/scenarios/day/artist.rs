@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Output;
 use std::sync::Arc;
 
 use anyhow::Context as _;
@@ -14,7 +15,7 @@ use super::lineage::Lineage;
 use super::recording::apply_encoding;
 use crate::cluster::Failure;
 use crate::load::OperationKind;
-use crate::scenarios::assets::workspace::{Workspace, hash_file};
+use crate::scenarios::assets::workspace::{Workspace, check_success, hash_file};
 use crate::workload::sample_zipf;
 
 const DRAW_COUNT_MAX: usize = 1000;
@@ -24,6 +25,8 @@ const PRELOADED_BYTES_MAX: u64 = 1_000_000_000;
 const CACHE_BYTES: u64 = 512 << 20;
 /// A bisection goes back at most this many of the artist's changes.
 const BISECTED_CHANGE_COUNT: usize = 32;
+const NEEDS_DECISION_EXIT_CODE: i32 = 3;
+const TRUST_OPTION: &str = "--trust-parents";
 
 /// The index of each file's version, by file name.
 type Tree = BTreeMap<String, (Lineage, usize)>;
@@ -44,7 +47,14 @@ pub struct Artist {
     bisector: (Workspace, Tree),
 }
 
-/// Runs a command whose latency counts from `start_time`.
+fn is_refused_as_stale(output: &Output) -> bool {
+    let names_option = |text: &Vec<u8>| String::from_utf8_lossy(text).contains(TRUST_OPTION);
+    output.status.code() == Some(NEEDS_DECISION_EXIT_CODE)
+        && [&output.stdout, &output.stderr].into_iter().any(names_option)
+}
+
+/// Runs a command whose latency counts from `start_time`. The histories have reversions, so a save
+/// that is refused as a stale edit is repeated with `TRUST_OPTION`, and the latency includes both.
 pub async fn time_command(
     workspace: &Workspace,
     arguments: &[&str],
@@ -52,13 +62,19 @@ pub async fn time_command(
 ) -> (Timing, Result<(), Failure>) {
     tokio::time::sleep_until(start_time).await;
     let lag = start_time.elapsed();
-    let (stderr, result) = match workspace.run_for_stderr(arguments).await {
-        Ok(stderr) => (stderr, Ok(())),
-        Err(error) => {
-            (String::new(), Err(Failure::new(Failure::COMMAND_FAILED, format!("{error:#}"))))
+    let (mut stderr, mut was_refused) = (String::new(), false);
+    let run = async {
+        let mut output = workspace.run_for_output(arguments).await?;
+        was_refused = is_refused_as_stale(&output);
+        if was_refused {
+            output = workspace.run_for_output(&[arguments, &[TRUST_OPTION]].concat()).await?;
         }
+        stderr = String::from_utf8_lossy(&output.stderr).into_owned();
+        check_success(arguments, &output)
     };
-    (Timing { start_time, lag, latency: start_time.elapsed(), stderr }, result)
+    let result =
+        run.await.map_err(|error| Failure::new(Failure::COMMAND_FAILED, format!("{error:#}")));
+    (Timing { start_time, lag, latency: start_time.elapsed(), stderr, was_refused }, result)
 }
 
 /// Runs a command, and records it.
@@ -202,8 +218,7 @@ impl Artist {
         start_time: Instant,
     ) -> Result<(), Failure> {
         let operation = (OperationKind::Save, start_time, compute_volume(old_tree, &self.tree));
-        let mut arguments = vec!["save", "-m", "edit", "--allow-mass-deletion"];
-        arguments.extend((!context.checks_stale_edits).then_some("--trust-parents"));
+        let arguments = ["save", "-m", "edit", "--allow-mass-deletion"];
         measure_command(context, operation, &self.author, &arguments).await?;
         let update = (&self.follower, old_tree, &self.tree);
         measure_update(context, OperationKind::Read, update, &["sync"]).await?;

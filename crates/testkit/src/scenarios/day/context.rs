@@ -1,6 +1,7 @@
 //! What the actors of one site share: clients, histories, the clock and the reports.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use crate::cluster::{Failure, ReplayClient, Target, wait_until};
 use crate::load::{LoadReport, OperationKind, Sample};
 use crate::scenarios::REPLICATION_TIMEOUT;
 
-pub const SAMPLE_COLUMNS: &str = "actor,kind,start_s,latency_ms,size,encoded_bytes,file_count,has_failed,lag_ms,limit_ms,trace_id\n";
+pub const SAMPLE_COLUMNS: &str = "actor,kind,start_s,latency_ms,size,encoded_bytes,file_count,has_failed,lag_ms,limit_ms,trace_id,was_refused\n";
 
 /// Who performed an operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,6 +53,8 @@ pub struct Timing {
     pub latency: Duration,
     /// That of a command. With `DELTASTORE_TRACE`, it has the phases.
     pub stderr: String,
+    /// Whether `latency` includes a save that was refused as a stale edit.
+    pub was_refused: bool,
 }
 
 pub struct Recorder {
@@ -62,6 +65,8 @@ pub struct Recorder {
     pub reports: Mutex<BTreeMap<(Actor, u32), LoadReport>>,
     /// The sizes of the saved versions, and whether each was a new file.
     pub saved_versions: Mutex<Vec<(u64, bool)>>,
+    /// The saves that were refused as stale edits, and repeated.
+    pub stale_refusal_count: AtomicU64,
     /// A row for each operation, with the columns of `SAMPLE_COLUMNS`.
     pub sample_rows: Option<Mutex<String>>,
     /// The logged phases of the commands in `sample_rows`.
@@ -94,7 +99,6 @@ pub struct Context {
     pub run_prefix: String,
     /// Holds the files that these actors save.
     pub own_prefix: String,
-    pub checks_stale_edits: bool,
 }
 
 pub fn create_wrong_answer(message: impl ToString) -> Failure {
@@ -113,8 +117,8 @@ impl Context {
         tokio::time::sleep_until(start_time).await;
         let lag = start_time.elapsed();
         let result = operation.await;
-        let timing =
-            Timing { start_time, lag, latency: start_time.elapsed(), stderr: String::new() };
+        let (latency, stderr) = (start_time.elapsed(), String::new());
+        let timing = Timing { start_time, lag, latency, stderr, was_refused: false };
         self.record_operation((actor, kind), timing, volume, result.as_ref().err().cloned());
         result
     }
@@ -122,12 +126,13 @@ impl Context {
     pub fn record_operation(
         &self,
         (actor, kind): (Actor, OperationKind),
-        Timing { start_time, lag, latency, stderr }: Timing,
+        Timing { start_time, lag, latency, stderr, was_refused }: Timing,
         volume: Volume,
         failure: Option<Failure>,
     ) {
         let recorder = &self.recorder;
         if let Some(origin) = recorder.origin.get() {
+            recorder.stale_refusal_count.fetch_add(was_refused.into(), Ordering::Relaxed);
             let elapsed = start_time.saturating_duration_since(*origin);
             let phase_index = elapsed.div_duration_f64(recorder.phase_duration) as u32;
             let kind = match kind {
@@ -152,7 +157,7 @@ impl Context {
                 let trace_id = recorder.record_phases(&stderr);
                 *rows.lock() += &format!(
                     "{actor:?},{kind:?},{start_s:.3},{latency_ms:.1},{size},{encoded_bytes},\
-                     {file_count},{has_failed},{lag_ms:.1},{limit_ms:.1},{trace_id}\n"
+                     {file_count},{has_failed},{lag_ms:.1},{limit_ms:.1},{trace_id},{was_refused}\n"
                 );
             }
             let mut reports = recorder.reports.lock();

@@ -14,6 +14,7 @@ mod untimed;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -78,9 +79,6 @@ pub struct Arguments {
     morning_syncs: usize,
     #[arg(long, default_value_t = 2000)]
     morning_files: usize,
-    /// Let artists save without --trust-parents. Real histories have reversions, which `save` refuses
-    #[arg(long)]
-    checks_stale_edits: bool,
     /// Also write every operation to this CSV file
     #[arg(long, value_name = "FILE")]
     samples: Option<PathBuf>,
@@ -96,7 +94,6 @@ async fn create_context(
     (target, site_index): (&Arc<Target>, usize),
     (histories, recorder): (&Arc<Histories>, &Arc<Recorder>),
     (run_name, seed): (&str, u64),
-    checks_stale_edits: bool,
 ) -> Result<Arc<Context>> {
     let (nodes, run_prefix) = (&target.sites[site_index], format!("depot0/{run_name}/"));
     Ok(Arc::new(Context {
@@ -108,7 +105,6 @@ async fn create_context(
         recorder: recorder.clone(),
         own_prefix: format!("{run_prefix}{}-{seed}/", nodes[0].site),
         run_prefix,
-        checks_stale_edits,
     }))
 }
 
@@ -166,6 +162,8 @@ fn add_results(bench: &mut Bench, recorder: &Recorder, arguments: &Arguments) ->
     bench.results.add_figure("saved versions /s", count / arguments.duration_s);
     bench.results.add_figure("mean size of a saved version MB", total_bytes as f64 / count / 1e6);
     bench.results.add_figure("saved versions / new files", count / new_file_count as f64);
+    let refusal_count = recorder.stale_refusal_count.load(Ordering::Relaxed);
+    bench.results.add_figure("saves refused as stale edits, and repeated", refusal_count as f64);
     let reports = recorder.reports.lock();
     let add_report = |((actor, phase_index), report): (&(context::Actor, u32), &LoadReport)| {
         let name = format!("{actor:?}, phase {phase_index}").to_lowercase();
@@ -199,6 +197,7 @@ impl Day {
             phase_duration: Duration::from_secs(phase_s),
             reports: Default::default(),
             saved_versions: Default::default(),
+            stale_refusal_count: Default::default(),
             phase_lines: Default::default(),
             sample_rows: arguments
                 .samples
@@ -209,7 +208,7 @@ impl Day {
         let identity = (run_name.as_str(), bench.seed);
         let create_site_context = |site_index| {
             let (target, shared) = ((&cluster.target, site_index), (&histories, &recorder));
-            create_context(target, shared, identity, arguments.checks_stale_edits)
+            create_context(target, shared, identity)
         };
         let contexts =
             try_join_all((0..cluster.target.sites.len()).map(create_site_context)).await?;

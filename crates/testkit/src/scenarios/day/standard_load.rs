@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -51,9 +52,6 @@ pub struct Arguments {
     /// The longest wait for background work to end, before and after the load
     #[arg(long, default_value_t = 180)]
     idle_timeout_s: u64,
-    /// Let artists save without --trust-parents
-    #[arg(long)]
-    checks_stale_edits: bool,
     /// Also write every operation to this CSV file
     #[arg(long, value_name = "FILE")]
     samples: Option<PathBuf>,
@@ -79,7 +77,6 @@ impl Arguments {
             new_file_fetches: 1.0,
             morning_syncs: 0,
             morning_files: 0,
-            checks_stale_edits: self.checks_stale_edits,
             samples: self.samples.clone(),
             run_name: None,
             generators: 1,
@@ -144,7 +141,8 @@ async fn sample_backlog(cluster: &Cluster, duration_s: f64) -> Vec<f64> {
 
 /// Returns the figures of whole commands.
 fn summarize_commands(day: &Day) -> BTreeMap<String, f64> {
-    let mut figures = BTreeMap::new();
+    let refusal_count = day.recorder.stale_refusal_count.load(Ordering::Relaxed);
+    let mut figures = BTreeMap::from([("stale_refusal_count".into(), refusal_count as f64)]);
     for ((actor, _), report) in day.recorder.reports.lock().iter() {
         let name = format!("{actor:?}_error_count").to_lowercase();
         figures.insert(name, report.get_error_count() as f64);
