@@ -52,7 +52,7 @@ delta before the local insert. It would hide one of the two rebuilds, but makes 
 ## Overload
 
 Up to 512 blocking jobs shared the cores, so all timed out together, and each retry added one, since a cancelled request does not stop
-its job. Jobs above 2 MiB now wait in [queues](../../docs/contributor/protocol.md#job-queues). The limits are counts, not times, so they need no
+its job. Jobs above 2 MiB now wait in [queues](../../docs/contributor/scheduling.md). The limits are counts, not times, so they need no
 clock, and one user's 16 uploads never reach them. With changes 1 and 2, the collapsing command completed 48 saves/s on 12 cores, without
 an error, and the largest node had 518 MiB. At 300 saves/s the generator itself lagged by 22 s, so that run says little, but
 the nodes stayed under 710 MiB, and the next step at 20 saves/s was normal.

@@ -76,7 +76,7 @@ FIXED_BUGS = [
     "stale_edit_passes_after_undo_of_rename",
     "stale_edit_passes_after_undo_of_rename --move",
 ]
-# Each has a line in the README's known issues.
+# Each has a line in the README or in docs/known-issues.md.
 OPEN_BUGS = [
     "abandoned_downloads_refuse_saves",
     "site_with_forked_layout_misses_restore --lost-voter",
