@@ -8,6 +8,7 @@ from itertools import cycle
 import queries
 from history import get_depot
 from numbers_load import read_changes
+from projects import audit_projects
 from recorder import Json, Node, Recorder
 
 BATCH_SIZE = 500
@@ -85,6 +86,7 @@ def audit_node(recorder: Recorder, node: Node, load_events: list[Json]) -> list[
             for event in load_events
             if event["kind"] in AUDITED_KINDS
         ]
+        futures.append(executor.submit(audit_projects, recorder, node, load_events))
         for future in futures:
             future.result()
     for depot in set(map(get_depot, files)):

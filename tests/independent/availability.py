@@ -13,7 +13,7 @@ LOCAL_KINDS = {"heads", "log", "list", "feed", "changes", "locks"}
 REMOTE_KINDS = {
     *("save", "stage", "read", "range", "batch", "document", "failed_put", "get"),
     *("position", "tree", "diff", "create_tag", "create_raced_tag", "lock", "unlock"),
-    *("purge", "locked_save", "branch", "query"),
+    *("purge", "locked_save", "branch", "query", "project_command", "project_request"),
     *(
         f"workspace_{name}"
         for name in ("clone", "sync", "save", "resolve", "tag", "lock", "unlock", "mv", "rm")
@@ -47,6 +47,12 @@ def select_promised_events(history: History, interval: Json) -> list[Json]:
         for event in history.get_events(kind)
         if interval["start"] < event["start"] < event["end"] < interval["end"]
         and event["node"] not in interval["failed_nodes"]
+        and not any(
+            event["node"] in outage["nodes"]
+            and outage["start"] < event["end"]
+            and event["start"] < outage["end"]
+            for outage in history.get_events("proxy_outage")
+        )
         and event["site"] in interval["sites"] + interval["isolated_sites"] * (kind in LOCAL_KINDS)
     ]
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import lock_checks
 import log_checks
+import project_checks
 import workspace_checks
 from availability import check_availability
 from branches import check_branches
@@ -357,3 +358,4 @@ CHECKS: list[Callable[[History], Violations]] = [
     check_restores,
     check_operations,
 ]
+ALL_CHECKS = CHECKS + project_checks.CHECKS

@@ -1,5 +1,6 @@
 """Saves and reads through the command line, which sends and receives deltas and fails over."""
 
+import copy
 import json
 import os
 import random
@@ -32,6 +33,28 @@ class Commands:
         if ca_file:
             self.environment["DELTASTORE_CA_FILE"] = str(ca_file.resolve())
 
+    def override_environment(self, **variables: str) -> "Commands":
+        commands = copy.copy(self)
+        commands.environment = self.environment | variables
+        return commands
+
+    def start_command(
+        self, directory: Path, *arguments: str, config_directory: Path | None = None
+    ) -> subprocess.Popen[bytes]:
+        return subprocess.Popen(
+            [self.binary, *arguments],
+            cwd=directory,
+            env=os.environ
+            | {"DELTASTORE_CONFIG_DIR": str(config_directory or directory)}
+            # Each workspace has a cache of its own, and a clone reads from the cluster.
+            | {"DELTASTORE_CACHE_DIR": f"{directory}.cache"}
+            | ({"DELTASTORE_CACHE_BYTES": "0"} if "clone" in arguments else {})
+            | self.environment,
+            stdout=subprocess.PIPE,
+            # The log of a long-running command names the cause of a failed read.
+            stderr=None if arguments[0] in ("mount", "proxy") else subprocess.DEVNULL,
+        )
+
     def run_command(
         self,
         directory: Path,
@@ -42,17 +65,8 @@ class Commands:
     ) -> tuple[Json, Json]:
         """Returns the command's event and its output. Sends SIGKILL after `kill_delay_s`."""
         site, start = self.site, time.time()
-        process = subprocess.Popen(
-            [self.binary, *arguments, "--json"],
-            cwd=directory,
-            env=os.environ
-            | self.environment
-            | {"DELTASTORE_CONFIG_DIR": str(config_directory or directory)}
-            # Each workspace has a cache of its own, and a clone reads from the cluster.
-            | {"DELTASTORE_CACHE_DIR": f"{directory}.cache"}
-            | ({"DELTASTORE_CACHE_BYTES": "0"} if "clone" in arguments else {}),
-            stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
+        process = self.start_command(
+            directory, *arguments, "--json", config_directory=config_directory
         )
         try:
             output, _ = process.communicate(timeout=kill_delay_s)

@@ -23,6 +23,10 @@ HANDOFF_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}handoff-{LOCKED_DEPOT}"
 TEXT_DEPOT = f"{WORKSPACE_DEPOT_PREFIX}text"
 # Only `branch create` saves to this depot.
 BRANCH_DEPOT = "release"
+# Only `projects` saves to this depot. `project_checks.py` has its model, so listings omit it.
+PROJECT_DEPOT = "projects"
+# A proxy appears in the record as a node whose name is its site's with this suffix.
+PROXY_SUFFIX = "-proxy"
 Violations = Iterator[str]
 
 
@@ -62,6 +66,7 @@ class History:
         for event in events:
             self._events[event["kind"]].append(event)
         self.replies = [event for event in events if "status" in event]
+        self.node_sites = {event["node"]: event["site"] for event in self.replies}
         self.views = [event for event in self.replies if "files" in event]
         self.versions = {version["id"]: version for version in self.get_events("version")}
         self.intents = {intent["key"]: intent for intent in self.get_events("intent")}

@@ -2,9 +2,10 @@
 
 import random
 import time
+import traceback
 import uuid
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from dataclasses import dataclass
 
 import queries
@@ -18,7 +19,7 @@ GROUP_SIZE = 4
 BURST_SAVE_COUNT = 24
 # Three sites together exceed the 512 heads that an error reply lists.
 ROOT_COUNT = 200
-Loop = tuple[Callable[[], None], float]
+Loop = tuple[Callable[[], object], float]
 Sender = Callable[[Node, str], Reply | None]
 FRAMES_TYPE = {"Content-Type": "application/vnd.deltastore.frames.v1"}
 
@@ -87,22 +88,34 @@ class Load:
 
     def run_loops(self, loops: list[Loop]) -> None:
         with ThreadPoolExecutor(len(loops)) as executor:
-            for future in [executor.submit(self.repeat_operation, *loop) for loop in loops]:
+            futures = [executor.submit(self.repeat_operation, *loop) for loop in loops]
+            # A signal that another thread receives is handled only when this one wakes.
+            while wait(futures, timeout=1).not_done:
+                pass
+            for future in futures:
                 future.result()
 
     def stop_operations(self, *_: object) -> None:
         """Starts no further operation. It is also a signal handler."""
         self.deadline = time.time()
 
-    def repeat_operation(self, operation: Callable[[], None], pause_s: float) -> None:
+    def repeat_operation(self, operation: Callable[[], object], pause_s: float) -> None:
         while time.time() < self.deadline:
-            operation()
+            try:
+                operation()
+            except Exception:
+                # `run_loops` raises only the first exception, and only when the load ends.
+                traceback.print_exc()
+                raise
             time.sleep(max(0, min(random.uniform(0, 2 * pause_s), self.deadline - time.time())))
 
     def choose_node(self, is_local: bool = True) -> Node:
+        site = self.recorder.site
+        return self.choose_from([n for n in self.recorder.nodes if n.site == site or not is_local])
+
+    def choose_from(self, nodes: list[Node]) -> Node:
         """Chooses a node, but rarely one that has been silent for a second."""
         recorder, now = self.recorder, time.time()
-        nodes = [node for node in recorder.nodes if node.site == recorder.site or not is_local]
         weights = [
             1 if now - recorder.silence_starts.get(node, now) < 1 else 0.02 for node in nodes
         ]

@@ -6,7 +6,15 @@ import time
 from pathlib import Path
 
 import queries
-from history import CLOCK_SKEW_S, LARGE_DEPOT, SMALL_DEPOT, History, Violations, describe_event
+from history import (
+    CLOCK_SKEW_S,
+    LARGE_DEPOT,
+    PROXY_SUFFIX,
+    SMALL_DEPOT,
+    History,
+    Violations,
+    describe_event,
+)
 from load import PURGED_DEPOT, Load
 from recorder import Json, Recorder
 
@@ -51,6 +59,10 @@ class PurgeLoad:
 
     def purge_version(self, path: str, version_id: str, marker: str | None) -> None:
         """Repeats the purge until it is confirmed, and then reads the version at three nodes."""
+        # This read fills the caches of a node and of a proxy.
+        queries.read_batch(
+            self.recorder, self.load.choose_node(), [{"path": path, "id": version_id}]
+        )
         body = {"path": path, "versions": [version_id], "reason": "independent check"}
         while time.time() < self.load.deadline:
             reply = self.recorder.send_request(self.load.choose_node(), "POST", "/v1/purges", body)
@@ -77,8 +89,11 @@ def scan_directories(recorder: Recorder, directories: list[Path]) -> None:
 
 def was_disconnected(history: History, purge: Json, read: Json) -> bool:
     """Only a node that the purge's reply names may still serve the content."""
-    return read["node"] in purge["unconfirmed"] and any(
-        read["node"] in fault["nodes"]
+    nodes = {read["node"]}
+    if read["node"].endswith(PROXY_SUFFIX):
+        nodes = {node for node, site in history.node_sites.items() if site == read["site"]}
+    return any(
+        nodes.intersection(purge["unconfirmed"], fault["nodes"])
         and fault["start"] < purge["end"]
         and read["start"] < fault["end"] + RECONNECTION_S
         for fault in history.get_events("disconnected")

@@ -8,7 +8,7 @@ import random
 import unicodedata
 from typing import Any
 
-from history import TEXT_DEPOT, get_depot
+from history import PROJECT_DEPOT, TEXT_DEPOT, get_depot
 from recorder import Json, Node, Recorder, Reply, build_target, decode_frames, hash_content
 
 
@@ -108,6 +108,7 @@ def read_listing(
         recorder.record_reply(reply, "list")
         return None
     entries = [file for page in pages for file in page["files"]]
+    entries = [file for file in entries if get_depot(file["path"]) != PROJECT_DEPOT]
     files = collect_files(recorder, entries)
     paths = [file["path"] for file in entries]
     recorder.record_reply(reply, "list", prefix=prefix, files=files, paths=paths)
@@ -150,6 +151,7 @@ def read_status(recorder: Recorder, node: Node) -> bool:
     reply = recorder.send_request(node, "GET", "/v1/status")
     status = reply.parse_json() if reply.status == 200 else {}
     state, pending_count = status.get("state"), status.get("pending_replication")
-    recorder.record_reply(reply, "status", state=state, pending_count=pending_count)
+    fields = {"pending_count": pending_count, "parity_lag_ms": status.get("parity_lag_ms")}
+    recorder.record_reply(reply, "status", state=state, **fields)
     is_erased = status.get("erased_count") == status.get("purged_count")
     return state == "ready" and pending_count == 0 and is_erased
