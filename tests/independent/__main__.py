@@ -1,6 +1,11 @@
 """Records a load on a cluster, audits the cluster afterwards, and checks the records.
 
-`run` does all of that on one machine, and needs root.
+`run` does all of that on one machine, and needs root. It ends by erasing a node at every site.
+
+The cluster must be empty, and the clients' clocks must agree within 0.1 s. At one site, also run
+`branch` beside the load, and `purge` before the audits; `scan` then searches a node for purged bytes.
+After a client's power loss, run it again with a new output, and keep the outputs on a volume that
+loses nothing.
 
 On separate machines, run `load`, `workspaces` and `projects` for each site while faults are injected. After recovery run `audit` for
 each site, with a cluster file of the remaining nodes, and then `check` on all records. A further

@@ -57,7 +57,8 @@ class AccessRound:
         self.send_request("POST", "/v1/branches", body)
         self.number = read_number(self.load, self.site)
         target = build_target("tree", prefix=f"{self.prefix}/", number=self.number)
-        self.versions = [file["heads"][0] for file in self.send_request("GET", target, {})["files"]]
+        files = self.send_request("GET", target, {})["files"]
+        self.versions = [file["heads"][0] for file in files if "/uploads/" not in file["path"]]
         shelved = self.send_request("GET", build_target("shelves", self.shelf), {})["files"]
         self.versions += [file | {"read_path": file["shelf"]["path"]} for file in shelved]
 

@@ -13,6 +13,8 @@ from recorder import Json, Node, Recorder
 
 BATCH_SIZE = 500
 BATCH_BYTES_MAX = 64 << 20
+# A node answers a `verify` only when it has rebuilt the whole batch.
+BATCH_TIMEOUT_S = 120
 VERIFY_CONCURRENCY = 16
 NODE_CONCURRENCY = 4
 TAG_READ_KINDS = {
@@ -25,7 +27,7 @@ BATCH_CONTENT_BYTES_MAX = 1 << 20
 
 
 def audit_site(recorder: Recorder, load_events: list[Json], timeout_s: float) -> None:
-    deadline = time.time() + timeout_s
+    deadline, recorder.timeout_s = time.time() + timeout_s, BATCH_TIMEOUT_S
     while not all(queries.read_status(recorder, node) for node in recorder.nodes):
         if time.time() > deadline:
             raise TimeoutError(f"the nodes did not converge within timeout_s={timeout_s}")

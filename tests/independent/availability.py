@@ -20,7 +20,12 @@ REMOTE_KINDS = {
     ),
 }
 # Documented reasons to repeat a request, and the client's own disconnection.
-ACCEPTED_ERRORS = {"overloaded", "receipt_expired", "ConnectionAbortedError"}
+ACCEPTED_ERRORS = {
+    "overloaded",
+    "receipt_expired",
+    "HandshakeClosedError",
+    "ConnectionAbortedError",
+}
 # A command on small files that takes longer is waiting for the fault to end.
 COMMAND_DURATION_MAX_S = 15
 

@@ -85,6 +85,10 @@ def check_workspace_locks(history: History) -> Violations:
             yield f"another workspace had the lock: {describe_event(event)}"
         ids = history.path_ids[path]
         saved_ids = [i for i in ids if history.acknowledged_times.get(i, start) < start]
-        held_ids = [i for i in ids if history.versions[i]["hash"] == event["after"].get(path)]
+        hashes = {event["after"].get(path)}
+        if event["before"].get(path) in hashes:
+            # An edit that `lock` has kept may never be saved. It has what its base has.
+            hashes.add(event["bases"].get(path))
+        held_ids = [i for i in ids if history.versions[i]["hash"] in hashes]
         if history.get_bits(saved_ids) & ~history.get_closure(held_ids):
             yield f"the locked file lacks an earlier save: {describe_event(event)}"

@@ -116,6 +116,17 @@ def is_readable(descriptor: int) -> bool:
     return bool(poller.poll(0))
 
 
+class HandshakeClosedError(OSError):
+    """An overloaded node closes new HTTPS connections before any request is sent."""
+
+
+def open_connection(connection: http.client.HTTPConnection) -> None:
+    try:
+        connection.connect()
+    except (ConnectionResetError, ssl.SSLEOFError) as error:
+        raise HandshakeClosedError from error
+
+
 class ThreadConnections(threading.local):
     """Ends with its thread. A later thread may get the same id after the node's idle timeout."""
 
@@ -129,7 +140,7 @@ class Recorder:
 
     def __init__(self, cluster_file: Path, ca_file: Path | None, site: str, output: Path) -> None:
         cluster = json.loads(cluster_file.read_text())
-        self.site = site
+        self.site, self.timeout_s = site, REQUEST_TIMEOUT_S
         self.token: str = cluster["token"]
         self.nodes = [Node(node["name"], node["site"], node["url"]) for node in cluster["nodes"]]
         # The start of the first request to each node since its last reply.
@@ -176,11 +187,13 @@ class Recorder:
         event |= {"start": time.time(), "sent_bytes": transfer.length if transfer else len(payload)}
         reply = Reply(event)
         connection = self._get_connection(node)
-        connection.timeout = REQUEST_TIMEOUT_S + len(payload) / TRANSFER_BYTES_PER_S
+        connection.timeout = self.timeout_s + len(payload) / TRANSFER_BYTES_PER_S
         if connection.sock:
             connection.sock.settimeout(connection.timeout)
         self.silence_starts.setdefault(node, event["start"])
         try:
+            if not connection.sock:
+                open_connection(connection)
             if transfer:
                 connection.request(method, target, None, headers | transfer.build_headers(payload))
                 transfer.send_body(connection, payload)

@@ -253,6 +253,11 @@ FEATURE_CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
     (check_releases, "lock probe", {"grant": "i"}),
     (check_workspace_locks, "next lock", {"exit_status": 3, "error": "locked"}),
     (check_workspace_locks, "next lock", {"after": OLD_TREE}),
+    (
+        check_workspace_locks,
+        "next lock",
+        {"before": EDITED_TREE, "after": EDITED_TREE, "bases": OLD_TREE},
+    ),
     (check_workspace_locks, "rival lock", {"exit_status": 0}),
     (check_workspace_locks, "first lock", {"exit_status": 3, "error": "locked"}),
     (check_branches, "branch", {"exit_status": 0}),
