@@ -93,7 +93,7 @@ class AccessRound:
 
     def probe_content(self, node: Node) -> None:
         version = random.choice(self.versions)
-        path: str = version.get("read_path", version["path"])
+        path = str(version.get("read_path", version["path"]))
         target = version["path"].split("/")[-2]
         # Only the saved versions of the first file are purged.
         if target == "leaked" and ("read_path" in version or not path.endswith("/0")):
