@@ -12,6 +12,7 @@ mod ports;
 mod purge;
 mod status;
 mod token;
+mod upgrade;
 
 pub use self::node::start_logging;
 use crate::context::Context;
@@ -23,7 +24,7 @@ pub enum Command {
     Dev(dev::DevArguments),
     /// Run a node, or add or remove one
     Node(node::NodeArguments),
-    /// Generate the configuration of a cluster, or show its state
+    /// Generate the configuration of a cluster, show its state, or upgrade it
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
     /// Add a site, mark one lost, or let it rejoin

@@ -32,6 +32,7 @@ mod status;
 mod storage;
 mod terms;
 mod trees;
+mod upgrade;
 mod warm_up;
 mod worker;
 
@@ -47,5 +48,7 @@ pub use depot_log::{AncestryEdge, CreatedBranch, PreparedBranch};
 pub use disks::{ContentDirectory, is_disk_label};
 pub use node::{Node, NodeOptions};
 pub use purge::PurgeTarget;
+pub use rpc::PROTOCOL_VERSION;
 pub use settings::Settings;
+pub use upgrade::{NodeProcess, UpgradeRelay};
 pub use worker::WorkerStatus;

@@ -203,7 +203,7 @@ impl NodeConfig {
         Ok(())
     }
 
-    pub(crate) fn load_layout(&self) -> anyhow::Result<Layout> {
+    pub fn load_layout(&self) -> anyhow::Result<Layout> {
         let describe = || format!("layout_file={} is invalid", self.layout_file.display());
         let layout: Layout =
             serde_json::from_str(&read_text_file(&self.layout_file)?).with_context(describe)?;

@@ -438,6 +438,14 @@ fn list_administration_routes() -> Vec<Route> {
             .with_query::<MembershipQuery>()
             .with_request(describe_json::<MembershipChange>())
             .with_reply(describe_json::<LayoutReply>()),
+        route!(GET "/v1/binaries", Admin, administration::list_binaries)
+            .with_summary(
+                "Describe the binary that each node runs, and the one that it has installed",
+            )
+            .with_reply(describe_json::<BinariesReply>()),
+        route!(POST "/v1/restart", Admin, administration::restart_nodes)
+            .with_summary("Restart nodes together into their installed binaries")
+            .with_request(describe_json::<RestartRequest>()),
         route!(GET "/healthz", Public, administration::check_health)
             .with_summary("Succeed if this node is ready")
             .with_reply(Payload::Media("text/plain")),

@@ -3,12 +3,14 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use deltastore_cluster::{Node, NodeOptions, Settings};
 use deltastore_runtime::{SystemDisk, SystemHost, TcpNetwork};
+use futures::FutureExt;
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::auth::ClusterSecret;
@@ -17,6 +19,7 @@ use crate::config::NodeConfig;
 use crate::data_disk_monitor::DataDiskMonitor;
 use crate::disks::{list_content_directories, reload_disks_on_signals};
 use crate::listener::serve_clients;
+use crate::process::{Process, execute_installed_binary, take_inherited_listener};
 use crate::provision::update_layout_file;
 use crate::service::Service;
 
@@ -115,12 +118,14 @@ fn start_service(
     Ok(service)
 }
 
+/// Returns the clients' socket if the node is to restart.
 async fn serve_node(
     config: NodeConfig,
     config_path: &Path,
     monitor: Arc<DataDiskMonitor>,
-) -> anyhow::Result<()> {
-    let stop_signal = watch_stop_signals()?;
+) -> anyhow::Result<Option<std::net::TcpListener>> {
+    let mut stop_signal = pin!(watch_stop_signals()?);
+    let inherited_listener = take_inherited_listener()?;
     let (reload_signals, disk_signals) = (watch_reload_signal()?, watch_reload_signal()?);
     let identity = config.load_identity(&config.certificate_file, &config.key_file)?;
     let network = TcpNetwork::new(&identity, config.transport.clone())
@@ -135,8 +140,16 @@ async fn serve_node(
     tokio::spawn(reload_disks_on_signals(disk_signals, config_path.into(), service.node.clone()));
     let _ = tokio::time::timeout(DISK_OPEN_TIMEOUT, service.node.wait_until_disks_open()).await;
     let peer_listener = bind_listener("peer_listen", config.peer_listen)?;
-    let client_listener = bind_listener("http_listen", config.http_listen)?;
-    let node = service.node.clone();
+    let has_address = |listener: &std::net::TcpListener| {
+        listener.local_addr().is_ok_and(|address| address == config.http_listen)
+    };
+    let socket = match inherited_listener.filter(has_address) {
+        Some(listener) => listener,
+        None => bind_listener("http_listen", config.http_listen)?.into_std()?,
+    };
+    let client_listener = TcpListener::from_std(socket.try_clone()?)?;
+    let (node, process) = (service.node.clone(), Arc::new(Process::default()));
+    node.get_upgrade_relay().set_process(process.clone());
     tokio::spawn(network.serve_peers(peer_listener, node.clone()));
     tracing::info!(
         node = &*config.name,
@@ -145,13 +158,20 @@ async fn serve_node(
         peer_listen = %config.peer_listen,
         "started"
     );
-    serve_clients(client_listener, || certificates.get_acceptor(), service, stop_signal).await;
+    let mut socket = Some(socket);
+    let stop_or_restart = async {
+        tokio::select! {
+            () = &mut stop_signal => socket = None,
+            () = process.wait_for_restart_request() => tracing::info!("restarting"),
+        }
+    };
+    serve_clients(client_listener, || certificates.get_acceptor(), service, stop_or_restart).await;
     node.flush_stores().await;
     tracing::info!(node = &*config.name, "stopped");
-    Ok(())
+    Ok(socket.filter(|_| stop_signal.now_or_never().is_none()))
 }
 
-/// Runs a node in this process until SIGINT or SIGTERM.
+/// Runs a node in this process until SIGINT or SIGTERM, or until an upgrade replaces the process.
 pub fn run_node(config: NodeConfig, config_path: &Path) -> anyhow::Result<()> {
     // After a panic the state in memory is unknown, whereas a restart is always safe.
     let report_panic = std::panic::take_hook();
@@ -171,5 +191,5 @@ pub fn run_node(config: NodeConfig, config_path: &Path) -> anyhow::Result<()> {
     let runtime = builder.enable_all().build().context("cannot start the worker threads")?;
     let result = runtime.block_on(serve_node(config, config_path, monitor));
     runtime.shutdown_background();
-    result
+    result?.map_or(Ok(()), |socket| Err(execute_installed_binary(socket)))
 }

@@ -24,6 +24,8 @@ ADMIN_OPERATIONS = [
     "revoke_user_tokens",
     "get_revocation_time",
     "change_membership",
+    "list_binaries",
+    "restart_nodes",
     "get_access",
     "edit_access",
     "preview_purge",

@@ -1,4 +1,4 @@
-//! `deltastore cluster init|renew|refresh|status`.
+//! `deltastore cluster init|renew|refresh|status|upgrade`.
 
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
@@ -12,6 +12,7 @@ use serde_json::json;
 
 use super::membership::DirectoryArgument;
 use super::status::{describe_cluster, list_problems};
+use super::upgrade::{UpgradeArguments, upgrade_cluster};
 use crate::context::Context;
 use crate::output::{escape_text, print_warning};
 
@@ -38,6 +39,8 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "SECONDS")]
         wait: Option<u64>,
     },
+    /// Check that every node has one new release installed, and restart all into it together
+    Upgrade(UpgradeArguments),
 }
 
 fn initialize_cluster(topology: &Path, directory: &Path, context: &Context) -> anyhow::Result<()> {
@@ -145,5 +148,6 @@ pub fn run_command(command: ClusterCommand, context: &Context) -> anyhow::Result
         ClusterCommand::Renew(cluster) => renew_certificates(&cluster.directory, context),
         ClusterCommand::Refresh(cluster) => refresh_layouts(&cluster.directory, context),
         ClusterCommand::Status { wait } => show_status(wait, context),
+        ClusterCommand::Upgrade(arguments) => upgrade_cluster(arguments, context),
     }
 }

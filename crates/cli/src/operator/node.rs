@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
-use deltastore_server::NodeConfig;
+use deltastore_server::{NodeConfig, describe_running_binary};
 use tracing_subscriber::EnvFilter;
 
 use super::membership::{NodeCommand, run_node_command};
@@ -19,6 +19,9 @@ pub struct NodeArguments {
     /// Run the node that this file describes, until SIGINT or SIGTERM; --json logs JSON lines
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Only check the configuration, and describe this binary as JSON
+    #[arg(long, requires = "config")]
+    check: bool,
     #[command(subcommand)]
     command: Option<NodeCommand>,
 }
@@ -47,8 +50,16 @@ fn run_node(config_path: &Path, context: &Context) -> anyhow::Result<()> {
     deltastore_server::run_node(config, config_path)
 }
 
+fn check_config(config_path: &Path) -> anyhow::Result<()> {
+    let config = NodeConfig::load(config_path)?;
+    config.load_layout()?;
+    println!("{}", serde_json::to_string(&describe_running_binary()?)?);
+    Ok(())
+}
+
 pub fn run_command(arguments: NodeArguments, context: &Context) -> anyhow::Result<()> {
     match (arguments.config, arguments.command) {
+        (Some(path), None) if arguments.check => check_config(&path),
         (Some(path), None) => run_node(&path, context),
         (None, Some(command)) => run_node_command(command, context),
         _ => {

@@ -45,6 +45,7 @@ use crate::status::StatusReporter;
 use crate::storage::Storage;
 use crate::terms::Terms;
 use crate::trees::Trees;
+use crate::upgrade::UpgradeRelay;
 use crate::worker::Workers;
 
 pub struct NodeOptions {
@@ -179,6 +180,7 @@ define_components! {
         reporter: StatusReporter = [rpc, catalog, store, missing, lost, replica, audit, replicator,
             depot_log, follower, handoff, damage, coordinator, purged, eraser, unnamed, parity,
             parity_rebuild];
+        upgrade_relay: UpgradeRelay = [rpc];
         workers: Workers = [executor];
         disk_supervisor: DiskSupervisor = [executor, store, history, disk, settings],
             derive_cluster_id(options),

@@ -54,6 +54,7 @@ use crate::trees::{
     CompareTrees, FindChangesById, FindSharedNumber, GetTreeDigests, GetUnlistedTime,
     HasUnnumbered, ListChangeVersions, ListIrregularFiles, SearchChanges, SelectNumbered,
 };
+use crate::upgrade::{DescribeBinaries, RestartInto};
 
 macro_rules! define_request_kinds {
     ($($kind:literal => $request:ident at $field:ident,)*) => {
@@ -88,6 +89,8 @@ define_request_kinds! {
     3 => IsDrained at membership,
     4 => RunPass at audit,
     5 => GetStatus at reporter,
+    230 => DescribeBinaries at upgrade_relay,
+    231 => RestartInto at upgrade_relay,
     10 => GetGeneration at replica,
     11 => Commit at replicator,
     12 => FindVersions at catalog_reader,

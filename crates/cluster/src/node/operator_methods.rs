@@ -1,4 +1,4 @@
-//! The public methods of a node for purges, revocations, backups and restores.
+//! The public methods of a node for purges, revocations, backups, restores and upgrades.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,8 +17,13 @@ use super::Node;
 use crate::announcement::RecordObserver;
 use crate::api::Inspection;
 use crate::purge::PurgeTarget;
+use crate::upgrade::UpgradeRelay;
 
 impl Node {
+    pub fn get_upgrade_relay(&self) -> &UpgradeRelay {
+        &self.upgrade_relay
+    }
+
     /// Like `change_membership`, but changes the state of no site that has changed since `seen_epoch`.
     /// It waits briefly for the last epoch of a `MarkLost`.
     pub async fn change_membership_since(

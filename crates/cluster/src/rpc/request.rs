@@ -72,7 +72,8 @@ pub(crate) trait Request:
     ) -> impl Future<Output = Outcome<Self::Reply>> + Send;
 }
 
-pub(super) const PROTOCOL_VERSION: u8 = 6;
+/// Nodes of different versions refuse each other.
+pub const PROTOCOL_VERSION: u8 = 6;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header<'a> {

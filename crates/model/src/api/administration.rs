@@ -1,5 +1,7 @@
 //! Status, layout, membership, tokens, inspection and verification.
 
+use std::collections::BTreeMap;
+
 use jiff::Timestamp;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -197,6 +199,44 @@ pub struct NodeReport {
     pub name: Name,
     pub status: Option<StatusReply>,
     pub failure: Option<ErrorReply>,
+}
+
+/// The output of `deltastore node --config FILE --check`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Binary {
+    pub release: String,
+    pub peer_protocol: u8,
+    /// That of the executable file.
+    pub hash: ContentHash,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct NodeBinaries {
+    pub running: Binary,
+    /// What the node's command line would start now. It has accepted the node's configuration.
+    pub installed: Binary,
+}
+
+/// A node's binaries, or the reason why it reported none.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct BinaryReport {
+    pub name: Name,
+    pub binaries: Option<NodeBinaries>,
+    pub failure: Option<ErrorReply>,
+}
+
+/// The reply of `GET /v1/binaries`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct BinariesReply {
+    pub nodes: Vec<BinaryReport>,
+}
+
+/// The body of `POST /v1/restart`. Only `GET /v1/binaries` shows the outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestartRequest {
+    /// Each of these restarts into its installed binary, unless it runs the one with that hash.
+    pub nodes: BTreeMap<Name, ContentHash>,
 }
 
 /// The query of `POST /v1/membership`.

@@ -1,4 +1,4 @@
-//! Status, membership, tokens, inspection and verification.
+//! Status, membership, upgrades, inspection and verification.
 
 use bytes::Bytes;
 use deltastore_cluster::{HolderChains, Inspection, SiteCheck};
@@ -89,6 +89,19 @@ pub async fn change_membership(call: &mut Call) -> HandlerResult {
     tracing::info!(user = ?call.principal.get_user(), ?change, "changing the membership");
     let layout = call.service.node.change_membership_since(change, epoch).await?;
     reply_layout(call, &layout)
+}
+
+pub async fn list_binaries(call: &mut Call) -> HandlerResult {
+    reply_json(&BinariesReply {
+        nodes: call.service.node.get_upgrade_relay().list_binaries().await,
+    })
+}
+
+pub async fn restart_nodes(call: &mut Call) -> HandlerResult {
+    let RestartRequest { nodes } = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
+    tracing::info!(user = ?call.principal.get_user(), node_count = nodes.len(), "restarting nodes");
+    call.service.node.get_upgrade_relay().restart_nodes(&nodes).await;
+    Ok(create_empty_response())
 }
 
 pub async fn inspect_file(call: &mut Call) -> HandlerResult {
