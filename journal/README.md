@@ -30,6 +30,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [One content cache for each user](decisions/content-cache.md)
 - [Several content disks in one node](decisions/content-disks.md)
 - [The content store's inserts, reads and fault tests](decisions/content-store.md)
+- [Upgrading all nodes together](decisions/coordinated-upgrade.md)
 - [A save whose holder is down](decisions/dead-holder-saves.md)
 - [Delta matching](decisions/delta-matching.md)
 - [Repairing a delta as a delta](decisions/delta-repair.md)
