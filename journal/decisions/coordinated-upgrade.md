@@ -25,7 +25,7 @@ Nine nodes on an overloaded machine, 80 ms between sites, under `studio-day` wit
 | all nodes up | 4.2 s | 0 of 446 | 1.4 s |
 | one node killed just before, and skipped | 3.7 s | 0 of 457 | 5.0 s |
 
-In the second run one of 682 replayed requests got a 503, which that generator does not repeat. A start that migrates a large catalog was not measured: beyond 15 s, commands fail.
+In the second run one of 682 replayed requests failed: a staged frame was `unavailable`, which the libraries repeat and that generator does not. A start that migrates a large catalog was not measured: beyond 15 s, commands fail.
 
 ## Wrong guess
 

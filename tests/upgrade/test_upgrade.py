@@ -1,5 +1,6 @@
 """The upgrade from a release, whose Python client is imported. See scripts/test-upgrade."""
 
+import glob
 import gzip
 import inspect
 import os
@@ -147,7 +148,9 @@ def test_released_signed_tokens_stay_valid_until_their_user_is_revoked(release, 
     release.run_command("token", "revoke", "--user", "bob")
     valid = release.run_command(*arguments, "bob")["token"]
     release.kill_nodes()
-    command = ["faketime", "-f", "+1d", release.binary, *arguments, "ada"]
+    # The program `faketime` fails if a killed process with its id has left a semaphore.
+    [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    command = ["env", f"LD_PRELOAD={library}", "FAKETIME=+1d", release.binary, *arguments, "ada"]
     postdated = subprocess.check_output(command, cwd=tmp_path, text=True).strip()
     current.start_nodes()
 

@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 from contextlib import asynccontextmanager
+from pathlib import Path
 
 from cluster import find_binary, gather_results, wait_for_states, wait_until
 from operations import open_dev, run_cli, send_json
@@ -137,8 +138,8 @@ async def test_bad_installation_restarts_no_node(tmp_path):
             error = await run_cli(admin, "cluster", "upgrade", expected_status=1)
             assert "node=b1: " in error["message"] and expected in error["message"]
         install_binary([second], tmp_path / "next")
-        with open(second.command[-1], "a") as config:
-            config.write("unknown_setting = 1\n")
+        config_path = Path(second.command[-1])
+        config_path.write_text("unknown_setting = 1\n" + config_path.read_text())
         error = await run_cli(admin, "cluster", "upgrade", expected_status=1)
         assert "unknown_setting" in error["message"]
         assert list_upgraded_names(cluster.nodes) == []
