@@ -57,6 +57,7 @@ pub mod request_kind {
     pub const STORE_CONTENT: u8 = 30;
     pub const EXPORT_CONTENTS: u8 = 33;
     pub const SCAN_CONTENTS: u8 = 38;
+    pub const ACCEPT_HANDOFF: u8 = 39;
     pub const REPLICATE: u8 = 40;
     pub const READ_CHUNK: u8 = 43;
     pub const ANNOUNCE_TERM: u8 = 45;
@@ -70,7 +71,9 @@ pub mod request_kind {
     pub const GET_REBUILD_STATES: u8 = 110;
     pub const CONFIRM_BRANCH: u8 = 122;
     pub const STORE_SPARES: u8 = 166;
+    pub const FIND_ENCODINGS: u8 = 179;
     pub const LIST_ENCODING_CHANGES: u8 = 175;
+    pub const LIST_ENCODINGS: u8 = 176;
     pub const READ_PIECES: u8 = 178;
 }
 

@@ -100,6 +100,9 @@ impl Request for ReadChunk {
             }
         }
         if self.fetches_if_absent {
+            if reader.fallback.fetcher.find_fallback_chain(name.get_id()).await.is_some() {
+                return Err(Failure::Absent);
+            }
             reader.start_fetch(view, name);
             if let Selection::Cheapest(expected) = &self.selection
                 && let Some(chunk) = reader.read_arriving_chunk(name, expected, index).await

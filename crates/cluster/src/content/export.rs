@@ -158,10 +158,10 @@ impl Request for GetSignature {
 /// Publishes encodings and block signatures of stored contents.
 #[derive(new)]
 pub(crate) struct Exporter {
-    executor: Arc<Executor>,
-    store: Arc<ContentDisks>,
+    pub(super) executor: Arc<Executor>,
+    pub(super) store: Arc<ContentDisks>,
     holder: Arc<Holder>,
-    payloads: Arc<Payloads>,
+    pub(super) payloads: Arc<Payloads>,
 }
 
 impl Exporter {

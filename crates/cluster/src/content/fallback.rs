@@ -38,7 +38,7 @@ pub(crate) struct Fallback {
     rpc: Arc<Rpc>,
     store: Arc<ContentDisks>,
     holder: Arc<Holder>,
-    fetcher: Arc<Fetcher>,
+    pub(super) fetcher: Arc<Fetcher>,
     #[new(default)]
     failure_time: Mutex<Option<Instant>>,
     /// The bytes that are being fetched, by site.

@@ -23,6 +23,7 @@ use super::payload::{Payload, Payloads, Transfer};
 use super::receiver::{PushReceiver, Pushed};
 use crate::disks::ContentDisks;
 use crate::executor::{Executor, compute_step_length};
+use crate::purged_contents::PurgedContents;
 use crate::rpc::{Failure, Health, Outcome, Peer, Peers, Rpc, View};
 
 /// The number of held contents that are offered as bases when the parent is absent.
@@ -34,7 +35,7 @@ const SIGNATURE_CONTENT_BYTES_MIN: u64 = 64 << 10;
 
 /// The contents that are being fetched or inserted. A channel closes when its insert ends.
 #[derive(Default)]
-struct InFlightInserts(Arc<Mutex<BTreeMap<ContentId, watch::Sender<()>>>>);
+pub(super) struct InFlightInserts(Arc<Mutex<BTreeMap<ContentId, watch::Sender<()>>>>);
 
 pub(crate) struct InsertGuard(InFlightInserts, ContentId);
 
@@ -54,7 +55,7 @@ impl InFlightInserts {
     }
 
     /// Waits for the insert of `id` that is in progress at the call, not at the first poll.
-    fn wait_until_ended(&self, id: ContentId) -> impl Future<Output = ()> + use<> {
+    pub fn wait_until_ended(&self, id: ContentId) -> impl Future<Output = ()> + use<> {
         let receiver = self.0.lock().get(&id).map(watch::Sender::subscribe);
         async {
             if let Some(mut receiver) = receiver {
@@ -63,15 +64,14 @@ impl InFlightInserts {
         }
     }
 
-    /// Begins the insert of `name`, and waits for that of its parent, which a delta may overtake.
+    /// Begins the insert of `name`, and returns the end of that of its parent, which a delta may overtake.
     /// Its own children meanwhile wait for it; otherwise each would fetch a snapshot. An insert waits
     /// only for an earlier one, so waits form no cycle.
-    async fn begin_after_parent(&self, name: ContentName) -> InsertGuard {
+    async fn begin_insert(&self, name: ContentName) -> (InsertGuard, impl Future + use<>) {
         loop {
             let parent_end = name.parent.map(|parent| self.wait_until_ended((name.key, parent)));
             if let Some(guard) = self.try_begin(name.get_id()) {
-                OptionFuture::from(parent_end).await;
-                return guard;
+                return (guard, OptionFuture::from(parent_end));
             }
             self.wait_until_ended(name.get_id()).await;
         }
@@ -103,16 +103,21 @@ pub(crate) struct FetchOptions<'a> {
 
 /// Fetches contents, and orders the inserts of parents and children.
 #[derive(new)]
+#[allow(clippy::too_many_arguments)]
 pub(crate) struct Fetcher {
     pub(super) executor: Arc<Executor>,
-    rpc: Arc<Rpc>,
+    pub(super) rpc: Arc<Rpc>,
     pub(super) store: Arc<ContentDisks>,
-    holder: Arc<Holder>,
+    pub(super) purged: Arc<PurgedContents>,
+    pub(super) holder: Arc<Holder>,
     pub(super) payloads: Arc<Payloads>,
     exporter: Arc<Exporter>,
     pub(super) push_receiver: Arc<PushReceiver>,
     #[new(default)]
     in_flight: InFlightInserts,
+    /// Those of `promote_fallback_chain`.
+    #[new(default)]
+    pub(super) promotions: InFlightInserts,
 }
 
 impl Fetcher {
@@ -127,8 +132,19 @@ impl Fetcher {
         // The inserts of a chain run in turn, so the timeouts of their pushes must overlap.
         let receive =
             async { self.push_receiver.receive_push(name, &transfer.as_ref()?.payload).await };
-        let (_insert, pushed) =
-            tokio::join!(biased; self.in_flight.begin_after_parent(name), receive);
+        let begin = async {
+            let (guard, parent_end) = self.in_flight.begin_insert(name).await;
+            let parent_id = name.parent.map(|parent| (name.key, parent));
+            if transfer.as_ref().is_none_or(|transfer| transfer.base.is_some()) {
+                OptionFuture::from(parent_id.map(|id| self.promote_fallback_chain(id))).await;
+            }
+            // A repair keeps the inserts of its whole batch in flight.
+            if !parent_id.is_some_and(|id| self.holder.has_content(id)) {
+                parent_end.await;
+            }
+            guard
+        };
+        let (_insert, pushed) = tokio::join!(biased; begin, receive);
         self.holder.run_promotion(name).await;
         if matches!(pushed, Some(Pushed::Inserted)) || self.holder.verify_own_copy(name).await {
             return Ok(());

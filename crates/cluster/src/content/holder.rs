@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::fetch::Fetcher;
 use super::foreign_slots::ForeignSlots;
 use super::name::{ContentId, ContentName};
 use super::promotion::Promotions;
@@ -81,12 +82,12 @@ pub(crate) struct PreloadBase {
 }
 
 impl Request for PreloadBase {
-    type Handler = Holder;
+    type Handler = Fetcher;
     type Reply = ();
 
-    async fn serve(self, holder: &Arc<Holder>, _: &Arc<View>) -> Outcome<()> {
-        let (Self { key, base: Content { hash, size }, base_use, user }, holder) =
-            (self, holder.clone());
+    async fn serve(self, fetcher: &Arc<Fetcher>, _: &Arc<View>) -> Outcome<()> {
+        let Self { key, base: Content { hash, size }, base_use, user } = self;
+        let (fetcher, holder) = (fetcher.clone(), fetcher.holder.clone());
         let context = match user {
             Some(_) => JobContext::from_class(JobClass::Repair),
             None => JobContext::get_current(),
@@ -102,6 +103,7 @@ impl Request for PreloadBase {
         }
         let Some(guard) = holder.preloads.begin_preload((key, hash), user) else { return Ok(()) };
         holder.executor.clone().spawn_task(async move {
+            rebuild_context.clone().run_async(fetcher.promote_fallback_chain((key, hash))).await;
             let preload = move |holder: &Holder| {
                 holder.promote_spare((key, hash));
                 let _ = holder.store.access_content((key, hash), |store| match base_use {

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use deltastore_model::StorageKey;
-use deltastore_store::ContentStore;
+use deltastore_model::{ContentHash, StorageKey};
+use deltastore_store::{Blob, Confirmation, ContentStore};
 use parking_lot::{Condvar, Mutex};
 
 use super::holder::Holder;
@@ -73,13 +73,36 @@ impl Holder {
     }
 
     fn copy_links(&self, spare: &SpareStore, key: StorageKey, links: &ChainLinks) -> Outcome<()> {
-        let held_index = links.iter().rposition(|&(hash, _)| self.has_content((key, hash)));
-        if let Some((base, _)) = held_index.map(|index| links[index]) {
+        let (base, missing) = self.split_held_links(key, links);
+        let export =
+            |&(hash, _): &_| spare.disk.access_contents(|store| store.export_link(key, hash));
+        self.insert_links(key, base, missing.iter().map(export))
+    }
+
+    /// Returns the last of `links` whose content this node stores, and the links after it.
+    pub(super) fn split_held_links<'a>(
+        &self,
+        key: StorageKey,
+        links: &'a [(ContentHash, u64)],
+    ) -> (Option<ContentHash>, &'a [(ContentHash, u64)]) {
+        match links.iter().rposition(|&(hash, _)| self.has_content((key, hash))) {
+            Some(index) => (Some(links[index].0), &links[index + 1..]),
+            None => (None, links),
+        }
+    }
+
+    /// Stores `links` on `base`, after checking the stored links of that.
+    pub(super) fn insert_links(
+        &self,
+        key: StorageKey,
+        base: Option<ContentHash>,
+        links: impl Iterator<Item = Outcome<(Blob, Confirmation)>>,
+    ) -> Outcome<()> {
+        if let Some(base) = base {
             self.store.access_content((key, base), |store| store.check_base(key, base))?;
         }
-        for &(hash, _) in &links[held_index.map_or(0, |index| index + 1)..] {
-            let (blob, confirmation) =
-                spare.disk.access_contents(|store| store.export_link(key, hash))?;
+        for link in links {
+            let (blob, confirmation) = link?;
             let insert =
                 |store: &ContentStore, request| store.insert_promoted_link(request, confirmation);
             self.store.insert_content(confirmation.create_request(key, blob), insert)?;

@@ -45,7 +45,7 @@ impl Request for SelectMissingLinks {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct SpareLink {
+pub(crate) struct SpareLink {
     pub key: StorageKey,
     pub confirmation: Confirmation,
     pub payload: Payload,

@@ -137,7 +137,8 @@ impl SpareSender {
             let step_links = links.split_off(..length).unwrap_or_default().to_vec();
             let byte_count = step_links.iter().map(|(_, length)| length).sum();
             let export = move |sender: &Self| {
-                Vec::from_iter(step_links.iter().filter_map(|&(id, _)| sender.export_link(id).ok()))
+                let links = step_links.iter().map(|&(id, _)| sender.payloads.publish_link(id));
+                Vec::from_iter(links.flatten())
             };
             let exported = self.executor.run_content_job(self, byte_count, export).await;
             let lease = |link: &SpareLink| self.payloads.lease_payload(&link.payload);
@@ -146,11 +147,14 @@ impl SpareSender {
         }
         Ok(())
     }
+}
 
-    fn export_link(&self, id @ (key, hash): ContentId) -> Outcome<SpareLink> {
+impl Payloads {
+    /// Publishes the stored encoding of a content, after checking its checksums. May block.
+    pub(super) fn publish_link(&self, id @ (key, hash): ContentId) -> Outcome<SpareLink> {
         let (blob, confirmation) =
             self.store.access_content(id, |store| store.export_link(key, hash))?;
-        Ok(SpareLink { key, confirmation, payload: self.payloads.publish_content(id, blob)? })
+        Ok(SpareLink { key, confirmation, payload: self.publish_content(id, blob)? })
     }
 }
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use deltastore_runtime::Host;
 use deltastore_runtime::progress::ProgressRelay;
-use deltastore_scheduler::{JobClass, JobContext, Phase};
+use deltastore_scheduler::{JobClass, JobContext, Phase, run_serially};
 use derive_new::new;
-use tokio::sync::oneshot;
+use tokio::sync::{SemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::job_queue::{JobQueues, SaveStep, run_with_permit};
@@ -188,6 +188,27 @@ impl Executor {
         } else {
             self.run_repair_step(target, &self.throttle.content, job).await
         }
+    }
+
+    /// Waits until a pass of `run_pass_job` over contents of up to `size` may run, which it may while it
+    /// holds the result.
+    pub async fn begin_pass(&self, size: u64) -> Option<SemaphorePermit<'_>> {
+        (size > THROTTLED_BYTES_MAX).then_some(())?;
+        self.throttle.pass_permits.acquire().await.ok()
+    }
+
+    /// Like `run_content_job`, on one core while requests arrive. So all passes together leave three
+    /// quarters of the cores to those.
+    pub async fn run_pass_job<C: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        target: &Arc<C>,
+        size: u64,
+        job: impl FnOnce(&C) -> T + Send + 'static,
+    ) -> T {
+        let is_idle = self.throttle.is_idle(self.get_activity_count());
+        let run =
+            move |target: &C| if is_idle { job(target) } else { run_serially(|| job(target)) };
+        self.run_content_job(target, size, run).await
     }
 
     /// Runs about a millisecond of index lookups or catalog updates. Those of repair give way to

@@ -28,6 +28,8 @@ const REPAIR_PAUSE_PER_REQUEST: Duration = Duration::from_millis(16);
 const REPAIR_PAUSE_FACTOR: u32 = 7;
 /// The time without a request after which repair may use every core.
 const IDLE_DELAY: Duration = Duration::from_secs(2);
+/// The passes at a time are the worker threads divided by this.
+const PASS_WORKER_DIVISOR: usize = 4;
 
 thread_local! {
     /// `Some` while this thread runs a step that gives way at the disk, with the time that it waited.
@@ -54,6 +56,10 @@ pub(crate) fn yield_if_background(wait: impl FnOnce()) {
     }
 }
 
+fn get_worker_count() -> usize {
+    tokio::runtime::Handle::current().metrics().num_workers()
+}
+
 /// Limits the share of the time that steps take while requests arrive.
 pub(crate) struct DutyCycle {
     /// The longest pause, as a multiple of the work before it.
@@ -75,10 +81,9 @@ impl DutyCycle {
 
     /// Leaves one worker thread to requests, and yields the others as their rate rises.
     fn create_for_repair() -> Self {
-        let worker_count = tokio::runtime::Handle::current().metrics().num_workers();
         Self {
             pause_per_request: REPAIR_PAUSE_PER_REQUEST,
-            permits: Semaphore::new(worker_count.max(2) - 1).into(),
+            permits: Semaphore::new(get_worker_count().max(2) - 1).into(),
             ..Self::new(REPAIR_PAUSE_FACTOR)
         }
     }
@@ -106,6 +111,8 @@ pub(super) struct Throttle {
     pub content: DutyCycle,
     /// Apart from `content`, whose many shards would leave a joining replica few turns.
     pub catalog: DutyCycle,
+    /// Each pass over the large contents of a key holds one.
+    pub pass_permits: Semaphore,
     /// The latest activity count, and when it was first seen.
     last_activity: Mutex<(u64, Instant)>,
 }
@@ -115,7 +122,7 @@ impl Default for Throttle {
         Self {
             content: DutyCycle::create_for_repair(),
             catalog: DutyCycle::create_for_repair(),
-
+            pass_permits: Semaphore::new(get_worker_count().div_ceil(PASS_WORKER_DIVISOR)),
             last_activity: (0, Instant::now()).into(),
         }
     }

@@ -139,7 +139,7 @@ define_components! {
         exporter: Exporter = [executor, store, holder, payloads];
         push_sender: PushSender = [executor, rpc, store, payloads];
         push_receiver: PushReceiver = [executor, rpc, store, holder, push_sender];
-        fetcher: Fetcher = [executor, rpc, store, holder, payloads, exporter, push_receiver];
+        fetcher: Fetcher = [executor, rpc, store, purged, holder, payloads, exporter, push_receiver];
         fallback: Fallback = [rpc, store, holder, fetcher];
         content_reader: ContentReader = [executor, rpc, store, purged, payloads, fallback];
         spare_sender: SpareSender = [executor, rpc, store, payloads];

@@ -17,9 +17,9 @@ use crate::catalog::{
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
 use crate::content::{
-    AnnounceLoss, CancelPush, ConfirmContents, ExportContents, ExportForSignature, GetSignature,
-    HashPart, PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload, ReleasePayload,
-    SelectAbsent, SelectHeldKeys, SelectMissingLinks, StoreSpares,
+    AnnounceLoss, CancelPush, ConfirmContents, ExportContents, ExportForSignature, ExportLink,
+    GetSignature, HashPart, ListLinks, PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload,
+    ReleasePayload, SelectAbsent, SelectHeldKeys, SelectMissingLinks, StoreSpares,
 };
 use crate::depot_log::{
     CheckBranch, ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches,
@@ -146,7 +146,7 @@ define_request_kinds! {
     62 => PushChunk at push_receiver,
     63 => CancelPush at push_receiver,
     64 => RelayUpload at upload_relay,
-    65 => PreloadBase at holder,
+    65 => PreloadBase at fetcher,
     66 => HashPart at content_reader,
     70 => ListLogHeads at replicator,
     71 => MeasureLag at replicator,
@@ -188,6 +188,8 @@ define_request_kinds! {
     190 => GetTreeDigests at trees,
     191 => StoreBatch at participant,
     192 => ReplicateBatch at participant,
+    220 => ListLinks at exporter,
+    221 => ExportLink at exporter,
 }
 
 fn serve_request<R: Request>(

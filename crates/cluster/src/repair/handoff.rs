@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deltastore_model::{Name, SiteState, StorageKey};
 use deltastore_scheduler::JobClass;
-use deltastore_store::ContentStore;
+use deltastore_store::{ContentStore, RebuildPass};
 use derive_new::new;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
@@ -49,16 +49,14 @@ impl Request for AcceptHandoff {
 
     async fn serve(self, handoff: &Arc<Handoff>, _: &Arc<View>) -> Outcome<()> {
         let start = handoff.holder.begin_acknowledgement()?;
-        let mut needed = Vec::new();
-        for &name in &self.names {
-            // The sender may lack the space to erase a purged content before it drops the key.
-            let has_tombstone =
-                |store: &ContentStore| store.has_tombstone(name.key, name.content.hash);
-            let is_purged = handoff.store.access_content(name.get_id(), has_tombstone)?;
-            if !is_purged && !handoff.holder.verify_own_copy(name).await {
-                needed.push(name);
-            }
+        // Repair and this request would otherwise both fetch and rebuild what the node has missed.
+        for name in &self.names {
+            handoff.fetcher.wait_for_insert(name.get_id()).await;
         }
+        let needed = handoff.verify_own_copies(&self.names).await?;
+        let begin_insert = |name: &ContentName| handoff.fetcher.try_begin_insert(name.get_id());
+        let _guards =
+            Vec::from_iter(needed.iter().filter(|name| !name.is_throttled()).map(begin_insert));
         let options = FetchOptions {
             source: Some(&self.source),
             is_exhaustive: false,
@@ -104,6 +102,33 @@ impl Handoff {
 
     pub fn get_completed_count(&self) -> u64 {
         self.completed_count.load(Ordering::Relaxed)
+    }
+
+    /// Rebuilds `names` from the disk, each on the one before where that is its base. Returns those that
+    /// are absent or damaged, and not purged.
+    async fn verify_own_copies(&self, names: &[ContentName]) -> Outcome<Vec<ContentName>> {
+        let held_names = names.iter().filter(|name| self.holder.has_content(name.get_id()));
+        let size_max = held_names.map(|name| name.content.size).max().unwrap_or(0);
+        let _permit = self.executor.begin_pass(size_max).await;
+        let (mut pass, mut needed) = (RebuildPass::default(), Vec::new());
+        for (index, &name) in names.iter().enumerate() {
+            let (id @ (key, hash), has_successor) = (name.get_id(), index + 1 < names.len());
+            // The sender may lack the space to erase a purged content before it drops the key.
+            let is_purged =
+                self.store.access_content(id, |store| store.has_tombstone(key, hash))?;
+            let mut is_intact = false;
+            if !is_purged && self.holder.has_content(id) {
+                let verify = move |store: &ContentDisks| {
+                    let verify =
+                        |store: &ContentStore| store.verify_in_pass(id, has_successor, &mut pass);
+                    (store.access_content(id, verify).is_ok(), pass)
+                };
+                (is_intact, pass) =
+                    self.executor.run_pass_job(&self.store, name.content.size, verify).await;
+            }
+            needed.extend((!is_purged && !is_intact).then_some(name));
+        }
+        Ok(needed)
     }
 
     async fn hand_off_slots(self: &Arc<Self>) {

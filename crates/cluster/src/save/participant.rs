@@ -94,6 +94,7 @@ impl Request for StoreContent {
             let is_delta = self.encoding_base.flatten().is_some();
             let base_use = if is_delta { BaseUse::Checksum } else { BaseUse::Rebuild };
             participant.holder.request_preloads(view, key, parent, base_use);
+            participant.fetcher.promote_fallback_chain((key, parent.hash)).await;
         }
         let blob = participant.payloads.pull_payload(self.payload.clone()).await?;
         let input = match self.encoding_base {

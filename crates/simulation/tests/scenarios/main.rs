@@ -17,6 +17,7 @@ mod parity;
 mod purges;
 mod quorums;
 mod repair;
+mod returning_owner;
 mod round_trips;
 mod spares;
 mod support;

@@ -13,7 +13,7 @@ use crate::dead_node::{EditedFile, SIZE, measure_wan_percent};
 use crate::support::*;
 
 /// Saves a file with three edits at site b, and waits until site a has its spare copy.
-async fn save_file(world: &World) -> EditedFile {
+pub async fn save_file(world: &World) -> EditedFile {
     let mut file = EditedFile::save_first_version(world).await;
     for _ in 0..3 {
         file.save_edit(world, "b1").await;
@@ -28,7 +28,7 @@ async fn wait_for_spares(world: &World) {
     sleep_ms(1000).await;
 }
 
-async fn stop_owner(world: &World) {
+pub async fn stop_owner(world: &World) {
     list_holders(world, "a")[0].switch_off();
     sleep_ms(3000).await;
 }
@@ -72,7 +72,7 @@ async fn save_new_file(world: &World, path: FilePath, content: Vec<u8>) -> Versi
 }
 
 /// Makes a copy under another path the head of `file`.
-async fn save_copy(world: &World, node: &str, file: &mut EditedFile) {
+pub async fn save_copy(world: &World, node: &str, file: &mut EditedFile) {
     let copied_from = Some(CopySource { path: get_path(), id: file.head.id });
     let (path, content) =
         (FilePath::parse("depot/copy").unwrap(), Some(file.content.clone().into()));

@@ -83,7 +83,7 @@ impl TokenCache for CarriedTokens {
 /// versions decode their chain once.
 #[derive(Default)]
 pub struct RebuildPass {
-    base: Option<(ContentId, Bytes)>,
+    base: Option<(Entry, Bytes)>,
     tokens: CarriedTokens,
 }
 
@@ -151,16 +151,41 @@ impl ContentStore {
         content: DeferredContent,
         pass: &mut RebuildPass,
     ) -> Result<()> {
+        match self.rebuild_in_pass(content, pass) {
+            Err(StoreError::Corrupt(_) | StoreError::NotFound) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Like `verify`, for one of several contents that are verified in the order of their inserts, and
+    /// which `has_successor`. It counts as the content's deferred rebuild.
+    pub fn verify_in_pass(
+        &self,
+        (key, hash): (StorageKey, ContentHash),
+        has_successor: bool,
+        pass: &mut RebuildPass,
+    ) -> Result<()> {
+        let _operation = self.drops.begin_operation(key);
+        self.get_info(key, hash)?.ok_or(StoreError::NotFound)?;
+        let entry =
+            self.storage.get_entry(ContentId::new(key, hash))?.ok_or(StoreError::NotFound)?;
+        self.rebuild_in_pass(DeferredContent { entry, has_dependant: has_successor }, pass)
+    }
+
+    fn rebuild_in_pass(&self, content: DeferredContent, pass: &mut RebuildPass) -> Result<()> {
         let ((key, hash), entry) = (content.get_id(), &content.entry);
         let RebuildPass { base, tokens } = std::mem::take(pass);
-        let base = base.filter(|(id, _)| Some(*id) == entry.get_base_id()).map(|(_, bytes)| bytes);
+        // The base may have been stored again since, or be that of another disk.
+        let base_entry = entry.get_base_id().map(|id| self.storage.get_entry(id)).transpose()?;
+        let base = base.filter(|(carried, _)| Some(*carried) == base_entry.flatten());
+        let base = base.map(|(_, bytes)| bytes);
         let is_carried = content.has_dependant && self.caches.keeps_head(entry.header.size);
         let mut rebuild = |view: Chain| {
             let view = view.with_token_cache(tokens.clone())?;
             if is_carried {
                 let (bytes, actual) = self.caches.load_content(&view)?;
                 check_rebuilt_hash(actual, hash)?;
-                *pass = RebuildPass { base: Some((entry.id, bytes)), tokens: tokens.clone() };
+                *pass = RebuildPass { base: Some((*entry, bytes)), tokens: tokens.clone() };
             } else {
                 check_rebuilt_hash(compute_hash(&view)?.into(), hash)?;
             }
@@ -171,7 +196,7 @@ impl ContentStore {
             let encoding = Encoding::open(Arc::new(self.read_checked_encoding(entry)?))?;
             rebuild(Chain::new(vec![Arc::new(encoding)], Some(Arc::new(base)))?)
         };
-        let result = match base.map(rebuild_on_base) {
+        match base.map(rebuild_on_base) {
             Some(Ok(())) => Ok(()),
             None if is_carried => self.use_chain(key, hash, |chain: &StoredChain| {
                 self.load_cold_attachments(chain, 0);
@@ -179,11 +204,10 @@ impl ContentStore {
                 rebuild(chain.fold_links(None, 0)?)
             }),
             _ => self.verify_stored(key, hash).map(drop),
-        };
-        match result {
-            Ok(()) => self.remove_deferred_row(entry.id, Some(*entry)),
-            Err(StoreError::Corrupt(_) | StoreError::NotFound) => Ok(()),
-            Err(error) => Err(error),
+        }?;
+        match entry.header.flags.is_deferred {
+            true => self.remove_deferred_row(entry.id, Some(*entry)),
+            false => Ok(()),
         }
     }
 

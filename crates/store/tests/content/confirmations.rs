@@ -172,6 +172,37 @@ fn pass_reads_the_chain_of_successive_versions_once() {
     assert_eq!(get_backlog_length(&store), 0);
 }
 
+fn verify_in_pass(store: &Fixture, versions: &[Vec<u8>]) -> Vec<bool> {
+    let mut pass = RebuildPass::default();
+    let verify =
+        |version: &Vec<u8>| store.verify_in_pass((KEY, compute_hash(version)), true, &mut pass);
+    versions.iter().map(verify).map(|result| result.is_ok()).collect()
+}
+
+#[test]
+fn verification_in_a_pass_rebuilds_every_version_from_one_read_of_the_chain() {
+    let versions = create_history(9, SIZE, 9);
+    let store = create_confirmed_store(&versions);
+    let initial = store.get_statistics();
+    assert_eq!(verify_in_pass(&store, &versions), [true; 9]);
+    let statistics = store.get_statistics();
+    assert!(statistics.disk_read_bytes - initial.disk_read_bytes < 2 * SIZE as u64);
+    let sizes = versions.iter().map(|version| version.len() as u64);
+    assert_eq!(statistics.rebuilt_bytes - initial.rebuilt_bytes, sizes.sum::<u64>());
+    assert_eq!(get_backlog_length(&store), 0);
+}
+
+#[test]
+fn verification_in_a_pass_finds_a_damaged_delta_on_an_intact_base() {
+    let mut versions = create_history(10, SIZE, 2);
+    let suffix = create_history(11, 1000, 1).remove(0);
+    versions.push([&versions[1][..], &suffix].concat());
+    let store = create_confirmed_store(&versions);
+    store.flip_stored_byte(&suffix[500..][..32]);
+    assert_eq!(verify_in_pass(&store, &versions), [true, true, false]);
+    assert_eq!(store.list_damaged(9).len(), 1);
+}
+
 #[test]
 fn damaged_content_stays_in_the_backlog_until_its_repair() {
     let versions = create_history(7, SIZE, 3);

@@ -1,0 +1,118 @@
+//! An owner that has returned lacks what its first fallback holder stored meanwhile. Until repair has
+//! brought that, readers go on to the fallback holder, and a save promotes the missing links of its base
+//! from there, as from a spare copy. See `journal/decisions/returning-node.md`.
+
+use std::sync::Arc;
+
+use deltastore_model::ContentHash;
+use deltastore_store::ContentStore;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::export::Exporter;
+use super::fetch::Fetcher;
+use super::name::ContentId;
+use super::spare_receiver::SpareLink;
+use super::spare_sender::ChainLinks;
+use crate::disks::ContentDisks;
+use crate::rpc::{Failure, Outcome, Peer, Request, View};
+
+/// The links that are transferred at a time.
+const LINK_WINDOW: usize = 8;
+
+/// Returns the links of an intact chain that is no spare copy.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListLinks(ContentId);
+
+impl Request for ListLinks {
+    type Handler = Exporter;
+    type Reply = ChainLinks;
+
+    async fn serve(self, exporter: &Arc<Exporter>, _: &Arc<View>) -> Outcome<ChainLinks> {
+        let id @ (key, hash) = self.0;
+        let list_links = move |store: &ContentDisks| {
+            store.access_content(id, |store: &ContentStore| store.list_links(key, hash))
+        };
+        exporter.executor.run_job(&exporter.store, false, list_links).await
+    }
+}
+
+/// Returns the stored encoding of a content, which has about `stored_bytes`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExportLink {
+    id: ContentId,
+    stored_bytes: u64,
+}
+
+impl Request for ExportLink {
+    type Handler = Exporter;
+    type Reply = SpareLink;
+
+    fn is_bulk(&self) -> bool {
+        true
+    }
+
+    fn get_work_bytes(&self) -> u64 {
+        self.stored_bytes
+    }
+
+    async fn serve(self, exporter: &Arc<Exporter>, _: &Arc<View>) -> Outcome<SpareLink> {
+        let export = move |exporter: &Exporter| exporter.payloads.publish_link(self.id);
+        exporter.executor.run_queued_job(exporter, self.stored_bytes, export).await
+    }
+}
+
+impl Fetcher {
+    /// Returns the first fallback holder and its chain, if it has a content that this node owns and lacks.
+    pub(super) async fn find_fallback_chain(
+        &self,
+        id: ContentId,
+    ) -> Option<(Arc<Peer>, ChainLinks)> {
+        let view = &self.rpc.get_view();
+        if self.holder.has_readable_content(id) || !view.is_owner(id.0) {
+            return None;
+        }
+        let peer = view.get_holders(view.get_site(), id.0).into_iter().nth(1)?;
+        let links = self.rpc.call_unless_silent(view, &peer, ListLinks(id)).await.ok()?;
+        Some((peer, links))
+    }
+
+    /// Stores the content `id` if `find_fallback_chain` finds it. After a failure, the caller finds it
+    /// absent. This does not wait for a repair of the same content, which may be far back in its queue.
+    pub(crate) async fn promote_fallback_chain(self: &Arc<Self>, id: ContentId) {
+        if self.holder.has_readable_content(id) || self.holder.begin_acknowledgement().is_err() {
+            return;
+        }
+        let Some(_guard) = self.promotions.try_begin(id) else {
+            return self.promotions.wait_until_ended(id).await;
+        };
+        if let Err(failure) = Box::pin(self.copy_fallback_links(id)).await {
+            tracing::debug!(%failure, "no chain was promoted from the fallback holder");
+        }
+    }
+
+    async fn copy_fallback_links(self: &Arc<Self>, id @ (key, _): ContentId) -> Outcome<()> {
+        let Some((peer, links)) = self.find_fallback_chain(id).await else { return Ok(()) };
+        let (base, missing) = self.holder.split_held_links(key, &links);
+        let view = &self.rpc.get_view();
+        let fetch_link = |(hash, stored_bytes): (ContentHash, u64)| {
+            let request = ExportLink { id: (key, hash), stored_bytes };
+            let call = self.rpc.call_unless_silent(view, &peer, request);
+            async move {
+                let SpareLink { confirmation, payload, .. } = call.await?;
+                Outcome::Ok((self.payloads.take_payload(payload).await?, confirmation))
+            }
+        };
+        let fetches = stream::iter(missing.to_vec()).map(fetch_link).buffered(LINK_WINDOW);
+        let fetched: Vec<_> = fetches.try_collect().await?;
+        let byte_count = missing.iter().map(|(_, stored_bytes)| stored_bytes).sum();
+        let insert = move |fetcher: &Self| {
+            // A holder that has not yet erased a purged content still has it in its chains.
+            if links.iter().any(|&(hash, _)| fetcher.purged.contains((key, hash))) {
+                return Err(Failure::Absent);
+            }
+            fetcher.holder.insert_links(key, base, fetched.into_iter().map(Ok))
+        };
+        self.executor.run_queued_job(self, byte_count, insert).await
+    }
+}
