@@ -14,7 +14,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::assignment::{has_parity, is_assigned};
 use super::coverage::{Coverage, Remainder};
-use super::source::{ChangeCursor, ListEncodingChanges, ListEncodings, PAGE_LENGTH, find_source};
+use super::source::{
+    ChangeCursor, ListEncodingChanges, ListEncodings, PAGE_LENGTH, Page, find_source, list_pages,
+};
 use super::stores::ParityStores;
 use super::upkeep::Upkeep;
 use crate::content::{ContentId, Holder};
@@ -24,6 +26,9 @@ use crate::worker::{Worker, WorkerState};
 
 /// The contents of one source in a batch.
 const BATCH_LENGTH: usize = 512;
+/// The slots of one source that a batch compares. That takes two throttled steps, whose pauses delay the
+/// whole batch.
+const COMPARED_SLOT_COUNT: usize = 256;
 /// With a longer queue, a source's further changes only mark their slots.
 const QUEUE_LENGTH_MAX: usize = 16_384;
 /// The deferred contents of a source that are remembered. Once there are that many, its slots are not
@@ -67,17 +72,34 @@ impl Progress {
         }
     }
 
-    /// Returns the start of the next page to compare, if the queue needs one.
-    fn take_scan_start(&mut self) -> Option<ContentId> {
+    /// Returns the starts of the next pages to compare, if the queue needs any.
+    fn take_scan_starts(&mut self) -> Vec<ContentId> {
         if self.queue.len() >= BATCH_LENGTH || !self.deferred_slots.is_empty() {
-            return None;
+            return Vec::new();
         }
-        self.scan_start.take().or_else(|| {
+        let first = self.scan_start.take();
+        let take_slot = || {
             let slot = *self.slots.range(self.next_slot..).next().or(self.slots.first())?;
             self.slots.remove(&slot);
             self.next_slot = slot.wrapping_add(1);
             Some((StorageKey::create_slot_start(slot), ContentHash([0; _])))
-        })
+        };
+        first.into_iter().chain(std::iter::from_fn(take_slot)).take(COMPARED_SLOT_COUNT).collect()
+    }
+
+    /// Queues the contents whose `covered` bytes, by disk, are not their `stored` bytes. Returns where the
+    /// slot continues after these pages.
+    fn queue_differences(&mut self, stored: Page, covered: Vec<Page>) -> Option<ContentId> {
+        let full_lists = covered.iter().chain([&stored]).filter(|list| list.len() == PAGE_LENGTH);
+        let end = full_lists.filter_map(|list| Some(list.last()?.0)).min();
+        let mut differences = BTreeMap::from_iter(stored);
+        for (id, byte_count) in covered.concat() {
+            let difference = differences.entry(id).or_default();
+            *difference = difference.wrapping_sub(byte_count);
+        }
+        differences.retain(|id, difference| *difference != 0 && end.is_none_or(|end| *id < end));
+        self.queue.extend(differences.into_keys());
+        end
     }
 
     fn has_due_work(&self) -> bool {
@@ -168,34 +190,38 @@ impl ParityWorker {
         Ok(())
     }
 
-    /// Queues the contents of one page of a slot whose covered bytes are not their stored bytes.
-    async fn compare_page(
+    /// Compares the pages from one or more of the first `starts`, and returns the other slots to `progress`.
+    async fn compare_pages(
         &self,
         view: &Arc<View>,
         node: &Name,
         progress: &mut Progress,
-        start: ContentId,
+        starts: &[ContentId],
     ) -> Outcome<()> {
-        let is_assigned = is_assigned(view.get_site(), node, start.0.get_slot(), &view.name);
-        let stored = match find_source(view, node).filter(|_| is_assigned) {
-            Some(peer) => self.rpc.call_peer(view, &peer, ListEncodings(start)).await?,
-            None => Vec::new(),
+        let mut stored = match find_source(view, node) {
+            Some(peer) => self.rpc.call_peer(view, &peer, ListEncodings(starts.to_vec())).await?,
+            None => vec![Page::new(); starts.len()],
         };
-        let node = node.clone();
+        for (page, (key, _)) in stored.iter_mut().zip(starts) {
+            if !is_assigned(view.get_site(), node, key.get_slot(), &view.name) {
+                page.clear();
+            }
+        }
+        let (source, answered) = (node.clone(), starts[..stored.len().min(starts.len())].to_vec());
         let list = move |stores: &ParityStores| {
-            stores.access_all(|disk| disk.list_covered_bytes(&node, start, PAGE_LENGTH))
+            let list_page = |start| {
+                stores.access_all(|disk| disk.list_covered_bytes(&source, start, PAGE_LENGTH))
+            };
+            list_pages(&answered, list_page, |pages| pages.iter().map(Vec::len).sum())
         };
         let covered = self.stores.executor.run_index_job(&self.stores, list).await?;
-        let full_lists = covered.iter().chain([&stored]).filter(|list| list.len() == PAGE_LENGTH);
-        let end = full_lists.filter_map(|list| Some(list.last()?.0)).min();
-        let mut differences = BTreeMap::from_iter(stored);
-        for (id, byte_count) in covered.concat() {
-            let difference = differences.entry(id).or_default();
-            *difference = difference.wrapping_sub(byte_count);
+        // Only the last pages can be full.
+        let others = &starts[covered.len()..];
+        for (stored, covered) in stored.into_iter().zip(covered) {
+            progress.scan_start = progress.queue_differences(stored, covered);
         }
-        differences.retain(|id, difference| *difference != 0 && end.is_none_or(|end| *id < end));
-        progress.queue.extend(differences.into_keys());
-        progress.scan_start = end;
+        progress.slots.extend(others.iter().map(|(key, _)| key.get_slot()));
+        progress.next_slot = others.first().map_or(progress.next_slot, |(key, _)| key.get_slot());
         Ok(())
     }
 
@@ -205,11 +231,9 @@ impl ParityWorker {
         node: &Name,
         progress: &mut Progress,
     ) -> Vec<ContentId> {
-        for _ in 0..BATCH_LENGTH {
-            let Some(start) = progress.take_scan_start() else { break };
-            if self.compare_page(view, node, progress, start).await.is_err() {
-                progress.deferred_slots.insert(start.0.get_slot());
-            }
+        let starts = progress.take_scan_starts();
+        if !starts.is_empty() && self.compare_pages(view, node, progress, &starts).await.is_err() {
+            progress.deferred_slots.extend(starts.iter().map(|(key, _)| key.get_slot()));
         }
         let mut ids =
             Vec::from_iter(progress.queue.drain(..progress.queue.len().min(BATCH_LENGTH)));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_model::{Name, NodeState};
+use deltastore_model::{Content, ContentHash, Name, NodeState};
 use deltastore_store::parity::Piece;
 use deltastore_store::{ContentStore, EncodingInfo, SlotSummary};
 use derive_new::new;
@@ -60,25 +60,36 @@ impl Request for ListEncodingChanges {
     }
 }
 
-/// Returns the first `PAGE_LENGTH` contents from this one to the end of its slot, with their stored bytes.
+/// The first `PAGE_LENGTH` contents from a start to the end of its slot, with their stored bytes.
+pub(super) type Page = Vec<(ContentId, u64)>;
+
+/// Returns the results of `list_page` for one or more of the first `starts`, until those have
+/// `PAGE_LENGTH` contents by `count_contents`.
+pub(super) fn list_pages<T>(
+    starts: &[ContentId],
+    list_page: impl Fn(ContentId) -> Outcome<T>,
+    count_contents: impl Fn(&T) -> usize,
+) -> Outcome<Vec<T>> {
+    let (mut pages, mut content_count) = (Vec::new(), 0);
+    while let Some(&start) = starts.get(pages.len()).filter(|_| content_count < PAGE_LENGTH) {
+        let page = list_page(start)?;
+        content_count += count_contents(&page);
+        pages.push(page);
+    }
+    Ok(pages)
+}
+
+/// Returns the pages from one or more of the first of these starts.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ListEncodings(pub(super) ContentId);
+pub(crate) struct ListEncodings(pub(super) Vec<ContentId>);
 
 impl Request for ListEncodings {
     type Handler = ParitySource;
-    type Reply = Vec<(ContentId, u64)>;
+    type Reply = Vec<Page>;
 
     async fn serve(self, source: &Arc<ParitySource>, _: &Arc<View>) -> Outcome<Self::Reply> {
         let list = move |source: &ParitySource| {
-            let (set, slot) = (source.store.get_complete_set()?, self.0.0.get_slot());
-            let contents = set.list_inventory(self.0, None, PAGE_LENGTH, &|other| other == slot)?;
-            let measure = |(key, content): (_, deltastore_model::Content)| {
-                let id = (key, content.hash);
-                let info = source.store.access_content(id, |store| store.get_info(id.0, id.1))?;
-                // With a damaged base, it differs from whatever is covered.
-                Ok((id, info.map_or(u64::MAX, |info| info.stored_bytes)))
-            };
-            contents.into_iter().map(measure).collect()
+            list_pages(&self.0, |start| source.list_page(start), Vec::len)
         };
         source.executor.run_index_job(source, list).await
     }
@@ -214,6 +225,19 @@ impl ParitySource {
             ids,
             summaries,
         })
+    }
+
+    fn list_page(&self, start: ContentId) -> Outcome<Page> {
+        let (set, slot) = (self.store.get_complete_set()?, start.0.get_slot());
+        let end = start.0.get_next_slot_start().map(|key| (key, ContentHash([0; _])));
+        let contents = set.list_inventory(start, end, PAGE_LENGTH, &|other| other == slot)?;
+        let measure = |(key, content): (_, Content)| {
+            let id = (key, content.hash);
+            let info = self.store.access_content(id, |store| store.get_info(id.0, id.1))?;
+            // With a damaged base, it differs from whatever is covered.
+            Ok((id, info.map_or(u64::MAX, |info| info.stored_bytes)))
+        };
+        contents.into_iter().map(measure).collect()
     }
 
     /// Returns whether every content that this node owns and lacks is in its queue of repairs.

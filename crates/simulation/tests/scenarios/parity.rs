@@ -1,12 +1,15 @@
 //! Rebuilds from parity. The final checks decode every content from copies of the disks.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deltastore_cluster::Settings;
 use deltastore_model::api::StatusReply;
 use deltastore_model::{ErrorCode, FilePath, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in};
-use deltastore_simulation::request_kind::{EXPORT_CONTENTS, LIST_ENCODING_CHANGES, READ_PIECES};
+use deltastore_simulation::request_kind::{
+    EXPORT_CONTENTS, LIST_ENCODING_CHANGES, LIST_ENCODINGS, READ_PIECES,
+};
 use deltastore_simulation::{Block, IntentEntry, Machine, World};
 
 use crate::support::*;
@@ -206,6 +209,33 @@ fn recompression_at_the_other_nodes_leaves_a_node_decodable_before_the_stripes_f
             .await;
         assert!(sum_statuses(world, "a", |status| status.content_bytes) < stored_bytes);
         rebuild_without_wan(world, &find_owner(world, "a", &versions[0])).await;
+    });
+}
+
+/// Each request is a throttled step, and all stripes wait for it. The restart ends the journals.
+#[test]
+fn many_slots_are_compared_in_few_requests() {
+    check_scenario(&[3, 1], async |world| {
+        restart_nodes(world, |settings| settings.parity_interval_s = 0).await;
+        let create_entry = |index| {
+            let path = FilePath::parse(&format!("depot/file{index}")).unwrap();
+            let content = Some(draw_bytes(30).into());
+            IntentEntry { path, parents: Vec::new(), content, copied_from: None }
+        };
+        let intent = world.create_intent((0..600).map(create_entry).collect());
+        world.save_intent(&world.get_machine("b1"), &intent, false).await.unwrap();
+        world.wait_until_settled().await;
+        let request_count = Arc::new(AtomicUsize::new(0));
+        let counter = request_count.clone();
+        let _observer = world.block_messages(move |message| {
+            let is_counted = message.request_kind == LIST_ENCODINGS && !message.is_reply;
+            counter.fetch_add(is_counted.into(), Ordering::Relaxed);
+            false
+        });
+        restart_nodes(world, |settings| settings.parity_interval_s = 10).await;
+        world.wait_until_covered().await;
+        let request_count = request_count.load(Ordering::Relaxed);
+        assert!((1..60).contains(&request_count), "request_count={request_count}");
     });
 }
 
