@@ -42,15 +42,27 @@ def reserve_port():
     return reservation.getsockname()[1]
 
 
+def is_listening(url):
+    address = urlsplit(url)
+    with suppress(ConnectionError), socket.create_connection((address.hostname, address.port)):
+        return True
+    return False
+
+
 def wait_for_listener(url):
     """A release retries a node that it has never reached for only a second, even with `--wait`."""
-    address, deadline_s = urlsplit(url), time.monotonic() + 90
-    while time.monotonic() < deadline_s:
-        with suppress(ConnectionRefusedError):
-            socket.create_connection((address.hostname, address.port)).close()
-            return
+    deadline_s = time.monotonic() + 90
+    while not is_listening(url):
+        if time.monotonic() > deadline_s:
+            raise TimeoutError(f"no node listens at url={url}")
         time.sleep(0.05)
-    raise TimeoutError(f"no node listens at url={url}")
+
+
+def compile_library(name, output_directory):
+    """Return the path of a library for LD_PRELOAD, from the C file `name` beside this module."""
+    library, source = output_directory / f"{name}.so", Path(__file__).with_name(f"{name}.c")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return str(library)
 
 
 def create_topology(directory):
@@ -72,8 +84,8 @@ class Program:
     def __init__(self, binary, directory):
         self.binary, self.directory, self.processes = binary, directory, []
 
-    def run_process(self, *arguments, cwd=".", **variables):
-        environment = {"DELTASTORE_CONFIG_DIR": str(self.directory / "config")}
+    def run_process(self, *arguments, cwd=".", environment=(), **variables):
+        environment = dict(environment, DELTASTORE_CONFIG_DIR=str(self.directory / "config"))
         # Each workspace has a cache of its own, and a clone reads from the cluster.
         environment["DELTASTORE_CACHE_DIR"] = str(self.directory / "caches" / Path(cwd).name)
         if "clone" in arguments:

@@ -2,13 +2,11 @@
 
 import json
 import shutil
-import subprocess
 import time
-from pathlib import Path
 from random import Random
 
 import pytest
-from conftest import RELEASE_VERSION, send_get
+from conftest import RELEASE_VERSION, compile_library, send_get
 
 pytestmark = pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="all releases store these alike")
 
@@ -32,9 +30,7 @@ def save_large_files(release, contents):
 
 
 def start_with_slow_reads(program):
-    library, source = program.directory / "slow_reads.so", Path(__file__).with_name("slow_reads.c")
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    program.start_nodes(LD_PRELOAD=str(library))
+    program.start_nodes(LD_PRELOAD=compile_library("slow_reads", program.directory))
 
 
 def test_range_has_no_bytes_of_another_content_before_the_first_scrub(release, current):
