@@ -2,7 +2,7 @@
 
 Usage, once for each new format version: python tests/format/fixture.py BINARY DIRECTORY
 A DIRECTORY named tag-race* gets the history of save_tag_race instead. One named backup* gets a
-backup of the data of version-4.
+backup of the data of version-4. release_fixture.py has the features of later releases.
 """
 
 import gzip
@@ -23,7 +23,6 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-NODE_NAMES = ("a1", "b1")
 START_TIMEOUT_S = 90
 PATHS = ("game/level.bin", "game/notes.txt", "game/renamed.txt")
 COMPRESSED_PATHS = ("art/scene.gz", "art/scene.zst")
@@ -70,11 +69,20 @@ class Cluster:
 
 
 @contextmanager
-def run_cluster(binary: str, directory: Path, *options: str) -> Iterator[Cluster]:
-    """Run two sites of one node on the data in directory, and stop them gracefully."""
+def run_cluster(
+    binary: str, directory: Path, *options: str, nodes_per_site: int = 1
+) -> Iterator[Cluster]:
+    """Run two sites on the data in directory, and stop them gracefully."""
     manifest_path = directory / "cluster.json"
     manifest_path.unlink(missing_ok=True)
-    command = [binary, "dev", "--dir", str(directory), "--sites", "2", "--nodes-per-site", "1"]
+    command = [
+        binary,
+        "dev",
+        "--dir",
+        str(directory),
+        "--sites=2",
+        f"--nodes-per-site={nodes_per_site}",
+    ]
     with subprocess.Popen([*command, *options], stdout=subprocess.DEVNULL) as process:
         try:
             deadline_s = time.monotonic() + START_TIMEOUT_S
@@ -198,13 +206,20 @@ def save_tag_race(cluster: Cluster) -> None:
             pool.submit(cluster.run_command, *arguments, site_index=index)
 
 
+def copy_node_data(directory: Path, output_directory: Path) -> None:
+    # A fixture runs under new keys.
+    ignore = shutil.ignore_patterns("*.owner", "reserved-space", "spare-*")
+    for data in directory.glob("*/data"):
+        shutil.copytree(data, output_directory / data.parent.name, ignore=ignore)
+
+
 def install_fixture(binary: str, fixture: Path, directory: Path) -> None:
     """Create a stopped cluster in directory that has the data of fixture."""
-    with run_cluster(binary, directory):
+    with run_cluster(binary, directory, nodes_per_site=len(list(fixture.glob("a?")))):
         pass  # Creates the keys and the configuration.
-    for name in NODE_NAMES:
-        shutil.rmtree(directory / name / "data")
-        shutil.copytree(fixture / name, directory / name / "data")
+    for data in list(directory.glob("*/data")):
+        shutil.rmtree(data)
+        shutil.copytree(fixture / data.parent.name, data)
 
 
 def create_backup_fixture(binary: str, output_directory: Path) -> None:
@@ -237,12 +252,7 @@ def create_fixture(binary: str, output_directory: Path) -> None:
                 for stem, value in (("versions", logs), ("decisions", read_decisions(cluster))):
                     text = json.dumps(value, separators=(",", ":"))
                     (output_directory / f"{stem}.json").write_text(text + "\n")
-        for node_name in NODE_NAMES:
-            # A fixture runs under new keys.
-            ignore = shutil.ignore_patterns("*.owner", "reserved-space")
-            shutil.copytree(
-                Path(name, node_name, "data"), output_directory / node_name, ignore=ignore
-            )
+        copy_node_data(Path(name), output_directory)
 
 
 if __name__ == "__main__":
