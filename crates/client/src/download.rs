@@ -29,6 +29,7 @@ use futures::{StreamExt, stream};
 use hyper::Method;
 
 pub use self::removal::remove_temporary_file;
+pub use self::served::ProvenVersion;
 use self::transfer::{Limits, Transfer};
 use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, plan_batches};
 use crate::client::run_blocking;
@@ -90,6 +91,7 @@ impl ChunkRead {
             chunk: Some(0),
             representation: None,
             lookup_only: false,
+            proof: None,
         };
         Self { entry, size: content.size }
     }

@@ -48,7 +48,7 @@ pub use deltastore_model::api::{
     ShelfDocument as ShelfSummary, ShelvedFile, TagDocument as TagSummary, TagReply as Tag,
     VersionDocument as Version,
 };
-pub use download::{Download, FinishDownload, LocalBase, remove_temporary_file};
+pub use download::{Download, FinishDownload, LocalBase, ProvenVersion, remove_temporary_file};
 pub use error::{Error, Result, describe_causes};
 pub use history::list_predecessors;
 pub use hyper::Method;

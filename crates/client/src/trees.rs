@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::directories::DirectoryListing;
 use self::overlay::{FileMap, apply_overrides, index_files, select_under};
+use self::pages::SharedBase;
 use crate::catalog::{get_prefix_route, restart_on_expiry};
 use crate::transport::Request;
 use crate::{Client, DepotPosition, ListedFile, Result, Tag};
@@ -75,6 +76,8 @@ pub struct Tree {
     pub tag: Option<Tag>,
     /// Whether the token's rights hide, or may hide, files.
     pub is_partial: bool,
+    /// Whether `rebase_tree` and the listings of directories request the `proof` of each version.
+    pub requests_proofs: bool,
 }
 
 fn has_content(file: &ListedFile) -> bool {
@@ -157,6 +160,19 @@ impl Client {
         restart_on_expiry(|| self.fetch_base(&query)).await
     }
 
+    /// Returns a tree with the files of `tree`, whose number is the shared one. So it has more
+    /// overrides, and its directories are the pages that other clients request too.
+    pub async fn rebase_tree(&self, tree: &Tree) -> Result<Tree> {
+        let (prefix, number) = (&tree.prefix, tree.position.number);
+        let SharedBase { number, mut overrides, .. } =
+            self.fetch_shared_base(prefix, number, tree.requests_proofs).await?;
+        let scope = tree.get_scope();
+        overrides.retain(|key, _| scope.contains(key));
+        let mut tree = tree.clone();
+        overrides.append(&mut tree.overrides);
+        Ok(Tree { position: DepotPosition { number, digest: String::new() }, overrides, ..tree })
+    }
+
     /// Yields nonempty batches of the files of `tree` under `prefix`, in order of their folded paths.
     /// It fetches a few batches ahead, in a task of its own.
     pub fn stream_tree(
@@ -213,7 +229,8 @@ impl Client {
         prefix: &str,
     ) -> Result<Vec<ListedFile>> {
         let numbers = [from.position.number, to.position.number];
-        let fetch_root = |root: String| async move { self.fetch_difference(&root, numbers).await };
+        let fetch_root =
+            |root: String| async move { self.fetch_difference(&root, numbers, false).await };
         let roots = Vec::from_iter(to.list_roots(prefix).map(String::from));
         let mut differences = stream::iter(roots).map(fetch_root).buffered(ROOT_CONCURRENCY);
         let mut files = FileMap::new();

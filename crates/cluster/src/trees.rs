@@ -43,8 +43,8 @@ impl Request for CompareTrees {
     type Reply = (ComparisonPage, [OmittedHeads; 2]);
 
     fn is_bulk(&self) -> bool {
-        use FileSelection::{Changed, ChangedWithin};
-        matches!(self.0.selection, Changed(Some(_)) | ChangedWithin(_, Some(_)))
+        use FileSelection::{Changed, ChangedWithin, Subtree};
+        matches!(self.0.selection, Changed(Some(_)) | ChangedWithin(_, Some(_)) | Subtree(_))
     }
 
     async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {

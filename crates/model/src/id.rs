@@ -105,6 +105,10 @@ define_id!(
     LogDigest, 8, "digest"
 );
 define_id!(
+    /// A node's statement that a path has a version with some content. It grants no right.
+    ReadProof, 24, "proof"
+);
+define_id!(
     /// Identifies a lock request, its retries, and the grant that it receives.
     LockRequestId, 16, "grant"
 );

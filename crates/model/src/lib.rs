@@ -42,7 +42,7 @@ pub use file_mode::{FileMode, has_conflict};
 pub use fork::{FORK_MESSAGE, ForkId};
 pub use id::{
     ChangeId, ContentHash, FileId, HistoryId, IdempotencyKey, LockRequestId, LogDigest,
-    ParseIdError, RestoreId, StorageKey, VersionId,
+    ParseIdError, ReadProof, RestoreId, StorageKey, VersionId,
 };
 pub use layout::{
     Layout, Name, NodeEntry, NodeState, Overrides, Partition, Restore, RestoreCompletion, Site,

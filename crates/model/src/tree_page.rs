@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::{FileDocument, SharedFields, VersionDocument, VersionReference};
 use crate::{
-    ChangeId, ChangeNumber, ContentHash, Error, ErrorCode, FileId, FilePath, Origin, Result,
-    StorageKey, VersionId,
+    ChangeId, ChangeNumber, ContentHash, Error, ErrorCode, FileId, FilePath, Origin, ReadProof,
+    Result, StorageKey, VersionId,
 };
 
 pub const TREE_PAGE_CONTENT_TYPE: &str = "application/vnd.deltastore.tree-page.v1";
@@ -28,6 +28,7 @@ const HAS_STORAGE_KEY: u16 = 1 << 4;
 const HAS_SOURCE_STORAGE_KEY: u16 = 1 << 5;
 const HAS_INHERITED_ID: u16 = 1 << 6;
 const IS_PURGED: u16 = 1 << 7;
+const HAS_PROOF: u16 = 1 << 8;
 
 /// The id that equals a version's file id.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -55,6 +56,8 @@ pub struct TreePageHeader {
     /// In place of the files of a large tree: a slightly lower number, whose pages other clients request
     /// too. The tree is that one, which may name another, and the difference from it. A request with `from` never gets it.
     pub shared_number: Option<ChangeNumber>,
+    /// For a query with `subtree`: whether the page has every file with content under the prefix.
+    pub is_subtree: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -112,6 +115,7 @@ impl<'a> PageWriter<'a> {
             (HAS_SOURCE_STORAGE_KEY, has_source_key),
             (HAS_INHERITED_ID, has_inherited_id),
             (IS_PURGED, head.purged),
+            (HAS_PROOF, head.proof.is_some()),
         ];
         let flags = flags.iter().filter(|(_, is_set)| *is_set).map(|(flag, _)| flag).sum();
         let file_id_source = match Some(VersionId(head.file_id.0)) {
@@ -153,6 +157,9 @@ impl<'a> PageWriter<'a> {
         }
         if flags & HAS_ATTRIBUTES != 0 {
             append_value(&mut self.fields, &head.attributes);
+        }
+        if let Some(proof) = head.proof {
+            self.ids.extend(proof.0);
         }
     }
 }
@@ -262,8 +269,10 @@ impl PageReader<'_> {
         };
         let attributes =
             if has_flag(HAS_ATTRIBUTES) { self.read_field()? } else { BTreeMap::new() };
+        let proof = if has_flag(HAS_PROOF) { Some(ReadProof(self.read_id()?)) } else { None };
         Some(VersionDocument {
             shelf: None,
+            proof,
             id,
             file_id,
             path,

@@ -1,20 +1,27 @@
 //! The cluster as the source of a mount.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deltastore_client::{
-    Client, Error, ListedFile, Result, Revision, Tag, Tree, TreeSelector, VerifiedFile, Version,
-    VersionReference,
+    Client, DirectoryListing, Error, ListedFile, ProvenVersion, Result, Revision, Tag, Tree,
+    TreeSelector, VerifiedFile, Version, VersionReference,
 };
 use deltastore_model::{FileMode, fold_path, has_conflict};
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::lockable::LockableFiles;
 use crate::source::{Difference, FileValue, Level, Source, Target};
 
 /// Shorter than any restore, after which a number may name another tree.
 const POSITION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The first listings of a tree use its own number, so that a short job does not wait for the difference
+/// from the shared one. Only the catalog's replicas can build those pages, and no other mount uses them.
+const UNSHARED_LISTING_COUNT: usize = 16;
 
 pub struct ClusterSource {
     client: Client,
@@ -24,6 +31,9 @@ pub struct ClusterSource {
 
 pub struct MountedTree {
     tree: Tree,
+    /// The same files as a shared number and overrides.
+    rebased_tree: OnceCell<Tree>,
+    listing_count: AtomicUsize,
     lockable_files: LockableFiles,
 }
 
@@ -34,10 +44,9 @@ fn convert_heads(tree: &Tree, heads: &[Version]) -> Option<FileValue> {
         return Some(FileValue::Conflict);
     }
     let head = heads.iter().rfind(|head| !head.deleted)?;
-    Some(FileValue::Content(
-        VersionReference::from_version(head)?,
-        FileMode::from_attributes(&head.attributes),
-    ))
+    let version =
+        ProvenVersion { reference: VersionReference::from_version(head)?, proof: head.proof };
+    Some(FileValue::Content(version, FileMode::from_attributes(&head.attributes)))
 }
 
 impl ClusterSource {
@@ -47,7 +56,38 @@ impl ClusterSource {
     }
 
     async fn open_selected(&self, selector: TreeSelector) -> Result<Tree> {
-        self.client.open_tree(&self.prefix, &selector).await
+        let tree = self.client.open_tree(&self.prefix, &selector).await?;
+        Ok(Tree { requests_proofs: true, ..tree })
+    }
+
+    /// Converts the `listing` of the directory `path`, and its sublistings.
+    fn convert_listing<'a>(
+        &'a self,
+        mounted: &'a MountedTree,
+        path: &'a str,
+        listing: DirectoryListing,
+    ) -> BoxFuture<'a, Result<Level>> {
+        let MountedTree { tree, lockable_files, .. } = mounted;
+        let DirectoryListing { files, subdirectories, sublistings } = listing;
+        let convert_file = |ListedFile { path, heads }| match convert_heads(tree, &heads)? {
+            FileValue::Content(version, mode) => {
+                Some((version.reference.path.clone(), FileValue::Content(version, mode)))
+            }
+            value => Some((path, value)),
+        };
+        async move {
+            let lockable_rules =
+                lockable_files.fetch_rules(&self.client, tree, (path, &files)).await?;
+            let mut sublevels = Vec::with_capacity(sublistings.len());
+            for (name, sublisting) in subdirectories.iter().zip(sublistings) {
+                sublevels.push(
+                    self.convert_listing(mounted, &format!("{path}{name}/"), sublisting).await?,
+                );
+            }
+            let files = files.into_iter().filter_map(convert_file).collect();
+            Ok(Level { files, subdirectories, sublevels, lockable_rules })
+        }
+        .boxed()
     }
 
     /// Returns a numbered tree with every save that this site has acknowledged. It waits for the other
@@ -126,31 +166,32 @@ impl Source for ClusterSource {
                 self.prefix
             );
         }
-        Ok((MountedTree { tree, lockable_files }, revision))
+        let (rebased_tree, listing_count) = Default::default();
+        Ok((MountedTree { tree, rebased_tree, listing_count, lockable_files }, revision))
     }
 
-    async fn list_directory(&self, tree: &MountedTree, path: &str) -> Result<Level> {
-        let MountedTree { tree, lockable_files } = tree;
-        let listing = self.client.list_directory(tree, path).await?;
-        let lockable_rules =
-            lockable_files.fetch_rules(&self.client, tree, (path, &listing.files)).await?;
+    async fn list_directory(
+        &self,
+        mounted: &MountedTree,
+        path: &str,
+        reads_ahead: bool,
+    ) -> Result<Level> {
+        let (client, MountedTree { tree, rebased_tree, listing_count, .. }) =
+            (&self.client, mounted);
+        let listing = if listing_count.fetch_add(1, Ordering::Relaxed) < UNSHARED_LISTING_COUNT {
+            client.list_directory(tree, path).await?
+        } else {
+            let tree = rebased_tree.get_or_try_init(|| client.rebase_tree(tree)).await?;
+            match reads_ahead {
+                true => client.list_subtree(tree, path).await?,
+                false => client.list_directory(tree, path).await?,
+            }
+        };
+        let level = self.convert_listing(mounted, path, listing).await?;
         if self.position_check_time.lock().elapsed() >= POSITION_CHECK_INTERVAL {
             self.check_position(tree).await?;
         }
-        let convert_file = |ListedFile { path, heads }| {
-            let value = convert_heads(tree, &heads)?;
-            let path = if let FileValue::Content(version, _) = &value {
-                version.path.clone()
-            } else {
-                path
-            };
-            Some((path, value))
-        };
-        Ok(Level {
-            files: listing.files.into_iter().filter_map(convert_file).collect(),
-            subdirectories: listing.subdirectories,
-            lockable_rules,
-        })
+        Ok(level)
     }
 
     async fn compare_trees(&self, old: &MountedTree, new: &MountedTree) -> Result<Vec<Difference>> {
@@ -173,7 +214,7 @@ impl Source for ClusterSource {
         old.lockable_files.inherited == new.lockable_files.inherited
     }
 
-    async fn read_contents(&self, versions: &[VersionReference]) -> Vec<Result<Bytes>> {
+    async fn read_contents(&self, versions: &[ProvenVersion]) -> Vec<Result<Bytes>> {
         self.client.read_contents(versions).await
     }
 

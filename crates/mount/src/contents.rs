@@ -3,11 +3,12 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicIsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deltastore_client::{Error, Result, VerifiedFile, VersionReference};
+use deltastore_client::{Error, ProvenVersion, Result, VerifiedFile};
 use futures::channel::oneshot::Sender;
 
 use crate::listing::File;
@@ -38,6 +39,8 @@ pub struct Contents<S> {
     source: Arc<S>,
     small_files: Slots<Bytes>,
     large_files: Slots<Arc<VerifiedFile>>,
+    /// Rises with each directory that was fetched ahead of a scan, and falls when a scan reaches one.
+    pub misprediction_count: AtomicIsize,
 }
 
 impl<S: Source> Contents<S> {
@@ -46,6 +49,7 @@ impl<S: Source> Contents<S> {
             source,
             small_files: Slots::new(MEMORY_BYTES_MAX, PREFETCH_LIFETIME),
             large_files: Slots::new(open_file_count_max, Duration::MAX),
+            misprediction_count: AtomicIsize::new(0),
         }
     }
 
@@ -57,7 +61,7 @@ impl<S: Source> Contents<S> {
         self.small_files.claim_slot(number, file.version.content.size + SLOT_OVERHEAD_BYTES)
     }
 
-    fn start_batch(&self, batch: Vec<(VersionReference, Sender<Result<Bytes>>)>) {
+    fn start_batch(&self, batch: Vec<(ProvenVersion, Sender<Result<Bytes>>)>) {
         let (source, (versions, senders)): (_, (Vec<_>, Vec<_>)) =
             (self.source.clone(), batch.into_iter().unzip());
         tokio::spawn(async move {
@@ -71,7 +75,7 @@ impl<S: Source> Contents<S> {
     pub fn prefetch_files(&self, files: Vec<(u64, &File)>) {
         let claim_file = |(number, file): (u64, &File)| {
             file.is_requested.store(true, Relaxed);
-            self.claim_small(number, file).1.map(|sender| (file.version.clone(), sender))
+            self.claim_small(number, file).1.map(|sender| (file.to_proven_version(), sender))
         };
         let batch = Vec::from_iter(files.into_iter().filter_map(claim_file));
         if !batch.is_empty() {
@@ -87,7 +91,7 @@ impl<S: Source> Contents<S> {
             let is_final = sender.is_some() || is_repetition;
             sender
                 .into_iter()
-                .for_each(|sender| self.start_batch(vec![(file.version.clone(), sender)]));
+                .for_each(|sender| self.start_batch(vec![(file.to_proven_version(), sender)]));
             let result = fetch.wait_for_result().await;
             match result.inspect_err(|_| self.small_files.remove_fetch(number, &fetch)) {
                 Err(_) if !is_final => is_repetition = true,

@@ -155,10 +155,11 @@ impl<S: Source> Volume<S> {
     async fn load_directory(
         &self,
         number: INodeNo,
+        reads_ahead: bool,
     ) -> std::result::Result<(Arc<Inode>, Arc<Listing>), Errno> {
         let inode = self.namespace.find_inode(number.0).ok_or(Errno::ESTALE)?;
         let Kind::Directory { path, .. } = &inode.kind else { return Err(Errno::ENOTDIR) };
-        let listing = self.namespace.load_listing(inode.number, path).await;
+        let listing = self.namespace.load_listing(inode.number, path, reads_ahead).await;
         Ok((inode.clone(), listing.map_err(|error| log_failure("list", path, &error))?))
     }
 
@@ -167,7 +168,7 @@ impl<S: Source> Volume<S> {
         parent: INodeNo,
         name: &OsStr,
     ) -> std::result::Result<FileAttr, Errno> {
-        let (_, listing) = self.load_directory(parent).await?;
+        let (_, listing) = self.load_directory(parent, false).await?;
         let Some(inode) = name.to_str().and_then(|name| listing.find_entry(name)) else {
             // With the number 0, the kernel caches the absence.
             return Ok(self.create_attributes(0, FileType::RegularFile, 0, 0, UNIX_EPOCH));
@@ -360,7 +361,7 @@ impl<S: Source> fuser::Filesystem for Filesystem<S> {
         mut reply: ReplyDirectoryPlus,
     ) {
         self.run_request(|volume| async move {
-            match volume.load_directory(number).await {
+            match volume.load_directory(number, true).await {
                 Ok((directory, listing)) => {
                     if offset == 0 {
                         prefetch_after_readdir(&volume.namespace, &directory, &listing);

@@ -122,7 +122,7 @@ impl Mount {
         let mount_time = SystemTime::now();
         let (tree, revision) = source.open_tree(options.target.clone()).await?;
         let namespace = Namespace::new(source.clone(), prefix, tree, mount_time);
-        if namespace.load_listing(ROOT_NUMBER, prefix).await?.entries.is_empty() {
+        if namespace.load_listing(ROOT_NUMBER, prefix, false).await?.entries.is_empty() {
             return Err(ErrorCode::NotFound
                 .with_message(format!("prefix={prefix:?} has no files at {revision}"))
                 .into());

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::SystemTime;
 
-use deltastore_client::VersionReference;
-use deltastore_model::{FileMode, fold_path};
+use deltastore_client::{ProvenVersion, VersionReference};
+use deltastore_model::{FileMode, ReadProof, fold_path};
 use deltastore_workspace::{DIRECTORY_MARKER, check_name};
 
 use crate::history::History;
@@ -17,6 +17,7 @@ use crate::source::{FileValue, Level};
 
 pub struct File {
     pub version: VersionReference,
+    pub proof: Option<ReadProof>,
     pub mode: FileMode,
     pub is_lockable: bool,
     pub time: SystemTime,
@@ -27,11 +28,19 @@ pub struct File {
     pub is_read: AtomicBool,
 }
 
+impl File {
+    pub fn to_proven_version(&self) -> ProvenVersion {
+        ProvenVersion { reference: self.version.clone(), proof: self.proof }
+    }
+}
+
 pub enum Kind {
     /// `path` ends with `/`.
     Directory {
         path: String,
         folded_path: String,
+        /// Whether a scan was expected to reach it.
+        is_predicted: AtomicBool,
     },
     File(File),
     /// Its name is listed, and any use of it fails.
@@ -55,7 +64,7 @@ impl Inode {
 
 impl Kind {
     pub fn create_directory(path: String) -> Self {
-        Self::Directory { folded_path: fold_path(&path), path }
+        Self::Directory { folded_path: fold_path(&path), path, is_predicted: false.into() }
     }
 
     fn is_equivalent(&self, other: &Self) -> bool {
@@ -110,7 +119,8 @@ fn convert_level(
                 let (time, base) = history.find_last_change(file_path.get_folded());
                 let (is_requested, is_read) = Default::default();
                 Kind::File(File {
-                    version: version.clone(),
+                    version: version.reference.clone(),
+                    proof: version.proof,
                     mode: *mode,
                     is_lockable: rules
                         .is_some_and(|rules| rules.matches_path(file_path.get_folded())),

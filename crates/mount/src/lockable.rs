@@ -1,6 +1,7 @@
 //! The lockable files of one tree, which decide the files that a clone makes read-only.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use deltastore_client::{
     Client, Error, ListedFile, Result, Tree, Version, VersionReference, ignore_error,
@@ -19,6 +20,8 @@ pub struct LockableFiles {
     pub inherited: BTreeMap<String, Vec<u8>>,
     /// Those of the directories that have been examined. It is empty where there is no file.
     examined: Mutex<HashMap<String, Vec<u8>>>,
+    /// The results of `fetch_rules`, by the nearest directory that has patterns.
+    rules: Mutex<HashMap<String, Option<Arc<LockableRules>>>>,
 }
 
 /// Returns the directory of `path` if that is a lockable file.
@@ -68,7 +71,7 @@ impl LockableFiles {
             })?;
             inherited.extend(find_governed_directory(&file.path).map(|key| (key.into(), content)));
         }
-        Ok(Self { inherited, examined: Mutex::default() })
+        Ok(Self { inherited, examined: Mutex::default(), rules: Mutex::default() })
     }
 
     /// Returns the rules for `files`, which are those of `directory`. As in a new workspace, there are
@@ -78,7 +81,7 @@ impl LockableFiles {
         client: &Client,
         tree: &Tree,
         (directory, files): (&str, &[ListedFile]),
-    ) -> Result<Option<LockableRules>> {
+    ) -> Result<Option<Arc<LockableRules>>> {
         let own_file = files.iter().find(|file| find_governed_directory(&file.path).is_some());
         let mut pattern_files = Vec::new();
         for (distance, ancestor) in list_ancestors(directory).enumerate() {
@@ -98,7 +101,11 @@ impl LockableFiles {
             };
             pattern_files.extend((!content.is_empty()).then_some(PatternFile { prefix, content }));
         }
+        let Some(key) = pattern_files.first().map(|file| file.prefix.clone()) else {
+            return Ok(None);
+        };
         pattern_files.reverse();
-        Ok(LockableRules::parse(&pattern_files).ok())
+        let parse_files = || LockableRules::parse(&pattern_files).ok().map(Arc::new);
+        Ok(self.rules.lock().entry(key).or_insert_with(parse_files).clone())
     }
 }

@@ -49,10 +49,18 @@ pub struct Update {
 }
 
 impl<T> State<T> {
+    /// `level` may have sublevels only if `old` is empty.
     fn replace_listing(&mut self, number: u64, old: &Listing, level: &Level) -> Arc<Listing> {
         let listing =
             Arc::new(old.apply_level(level, &self.history, number, &mut self.last_number));
         self.listings.insert(number, listing.clone());
+        for (name, sublevel) in level.subdirectories.iter().zip(&level.sublevels) {
+            if let Some(entry) = listing.find_entry(name)
+                && let Kind::Directory { path, .. } = &entry.kind
+            {
+                self.replace_listing(entry.number, &Listing::create_empty(path), sublevel);
+            }
+        }
         listing
     }
 
@@ -115,22 +123,34 @@ impl<S: Source> Namespace<S> {
     }
 
     /// Returns the listing of the directory `number` at `path`. Concurrent calls share one request.
-    pub async fn load_listing(self: &Arc<Self>, number: u64, path: &str) -> Result<Arc<Listing>> {
+    /// With `reads_ahead`, that may also load the directories below it.
+    pub async fn load_listing(
+        self: &Arc<Self>,
+        number: u64,
+        path: &str,
+        reads_ahead: bool,
+    ) -> Result<Arc<Listing>> {
         let load = {
             let mut state = self.state.lock();
             if let Some(listing) = state.listings.get(&number) {
                 return Ok(listing.clone());
             }
-            let start_load = || self.clone().fetch_listing(number, path.into()).boxed().shared();
+            let start_load =
+                || self.clone().fetch_listing(number, path.into(), reads_ahead).boxed().shared();
             state.loads.entry(number).or_insert_with(start_load).clone()
         };
         load.await
     }
 
-    async fn fetch_listing(self: Arc<Self>, number: u64, path: String) -> Result<Arc<Listing>> {
+    async fn fetch_listing(
+        self: Arc<Self>,
+        number: u64,
+        path: String,
+        reads_ahead: bool,
+    ) -> Result<Arc<Listing>> {
         loop {
             let tree = self.state.lock().tree.clone();
-            let level = self.source.list_directory(&tree, &path).await;
+            let level = self.source.list_directory(&tree, &path, reads_ahead).await;
             let mut state = self.state.lock();
             if Arc::ptr_eq(&tree, &state.tree) {
                 state.loads.remove(&number);
@@ -178,7 +198,7 @@ impl<S: Source> Namespace<S> {
             };
             let tree = &tree;
             let fetch_level = |path: String| async move {
-                self.source.list_directory(tree, &path).await.map(|level| (path, level))
+                self.source.list_directory(tree, &path, false).await.map(|level| (path, level))
             };
             let fetches = stream::iter(missing_paths).map(fetch_level);
             levels.extend(

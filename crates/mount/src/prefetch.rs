@@ -16,6 +16,8 @@ const STEP_BYTES: u64 = 512 << 10;
 const STEP_COUNT_MAX: usize = 16;
 /// The steps of all the directories that are fetched ahead of a scan.
 const SCAN_STEP_COUNT_MAX: usize = 32;
+/// No directory is fetched ahead of a scan from this `Contents::misprediction_count` on.
+const MISPREDICTION_COUNT_MAX: isize = 32;
 /// The listings that are fetched ahead of a program such as `find`, at each of two levels.
 const WALK_DIRECTORY_COUNT: usize = 16;
 /// Bounds the search for subdirectories among many files.
@@ -25,6 +27,12 @@ const SEARCHED_ENTRY_COUNT_MAX: usize = 4096;
 fn select_files(listing: &Listing, number: u64, step_count: usize) -> Vec<(u64, &File)> {
     let (count_max, mut remaining_bytes) =
         (STEP_FILE_COUNT * step_count, STEP_BYTES * step_count as u64);
+    // A short rest is not worth another round trip.
+    let count_max = if listing.entries.len() <= count_max + STEP_FILE_COUNT {
+        listing.entries.len()
+    } else {
+        count_max
+    };
     let (earlier, later) = listing.split_after(number);
     let (mut selected, mut window_count, mut ready_count) = (Vec::new(), 0, 0);
     for entry in later.iter().chain(earlier).take(count_max) {
@@ -56,7 +64,7 @@ async fn prefetch_listing<S: Source>(
     directory: Arc<Inode>,
 ) -> Option<Arc<Listing>> {
     let Kind::Directory { path, .. } = &directory.kind else { return None };
-    namespace.load_listing(directory.number, path).await.ok()
+    namespace.load_listing(directory.number, path, true).await.ok()
 }
 
 /// Must be called when a program starts to enumerate `directory`. One that has enumerated its parent
@@ -116,6 +124,14 @@ pub fn prefetch_after_read<S: Source>(
     if listing.file_count == 0 || read_count != listing.file_count / 2 + 1 {
         return;
     }
+    let own_directory = namespace.find_inode(inode.parent_number);
+    if let Some(Inode { kind: Kind::Directory { is_predicted, .. }, .. }) = own_directory.as_deref()
+        && is_predicted.load(Relaxed)
+    {
+        // So the prefetching continues while every second prediction is right.
+        let lower_count = |count: isize| Some((count - 2).max(0));
+        let _ = contents.misprediction_count.fetch_update(Relaxed, Relaxed, lower_count);
+    }
     let step_count = listing.file_count.div_ceil(STEP_FILE_COUNT).min(STEP_COUNT_MAX);
     for directory in select_directories(
         namespace,
@@ -123,10 +139,18 @@ pub fn prefetch_after_read<S: Source>(
         inode.parent_number,
         SCAN_STEP_COUNT_MAX / step_count,
     ) {
+        if let Kind::Directory { is_predicted, .. } = &directory.kind {
+            is_predicted.store(true, Relaxed);
+        }
+        if contents.misprediction_count.load(Relaxed) >= MISPREDICTION_COUNT_MAX {
+            continue;
+        }
         let (namespace, contents) = (namespace.clone(), contents.clone());
         tokio::spawn(async move {
             if let Some(listing) = prefetch_listing(namespace, directory).await {
-                contents.prefetch_files(select_files(&listing, 0, step_count));
+                let files = select_files(&listing, 0, step_count);
+                contents.misprediction_count.fetch_add((!files.is_empty()).into(), Relaxed);
+                contents.prefetch_files(files);
             }
         });
     }

@@ -1,7 +1,11 @@
 //! What a mount reads. The source is the cluster, or in tests a tree in memory.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use deltastore_client::{ChangeSelector, Result, Revision, VerifiedFile, VersionReference};
+use deltastore_client::{
+    ChangeSelector, ProvenVersion, Result, Revision, VerifiedFile, VersionReference,
+};
 use deltastore_model::{FileMode, FilePath};
 use deltastore_workspace::LockableRules;
 use serde::{Deserialize, Serialize};
@@ -17,7 +21,7 @@ pub enum Target {
 
 #[derive(Clone)]
 pub enum FileValue {
-    Content(VersionReference, FileMode),
+    Content(ProvenVersion, FileMode),
     Conflict,
 }
 
@@ -26,8 +30,10 @@ pub enum FileValue {
 pub struct Level {
     pub files: Vec<(FilePath, FileValue)>,
     pub subdirectories: Vec<String>,
+    /// Empty, or the level of each of `subdirectories`.
+    pub sublevels: Vec<Self>,
     /// The files that these match have no write bits.
-    pub lockable_rules: Option<LockableRules>,
+    pub lockable_rules: Option<Arc<LockableRules>>,
 }
 
 /// A file whose content, mode or spelling differs between two trees.
@@ -44,6 +50,7 @@ impl Difference {
         match (&old, &new) {
             (None, None) => return None,
             (Some(FileValue::Content(old, old_mode)), Some(FileValue::Content(new, new_mode))) => {
+                let (old, new) = (&old.reference, &new.reference);
                 is_edit = old.path == new.path;
                 if is_edit && (old.content, old_mode) == (new.content, new_mode) {
                     return None;
@@ -51,8 +58,11 @@ impl Difference {
             }
             _ => {}
         }
-        let old_version =
-            if let Some(FileValue::Content(version, _)) = old { Some(version) } else { None };
+        let old_version = if let Some(FileValue::Content(version, _)) = old {
+            Some(version.reference)
+        } else {
+            None
+        };
         Some(Self { path, old_version, is_edit })
     }
 }
@@ -65,11 +75,13 @@ pub trait Source: Send + Sync + 'static {
         target: Target,
     ) -> impl Future<Output = Result<(Self::Tree, Revision)>> + Send;
 
-    /// `path` ends with `/`. A directory that `tree` lacks is empty.
+    /// `path` ends with `/`. A directory that `tree` lacks is empty. With `reads_ahead`, the result
+    /// may have sublevels.
     fn list_directory(
         &self,
         tree: &Self::Tree,
         path: &str,
+        reads_ahead: bool,
     ) -> impl Future<Output = Result<Level>> + Send;
 
     fn compare_trees(
@@ -84,7 +96,7 @@ pub trait Source: Send + Sync + 'static {
     /// See `Client::read_contents`.
     fn read_contents(
         &self,
-        versions: &[VersionReference],
+        versions: &[ProvenVersion],
     ) -> impl Future<Output = Vec<Result<Bytes>>> + Send;
 
     /// See `Client::open_content`.

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytes::Bytes;
-use deltastore_client::{ChangeSelector, VerifiedFile, VersionReference};
+use deltastore_client::{ChangeSelector, ProvenVersion, VerifiedFile, VersionReference};
 use deltastore_model::{Content, ContentHash, FileMode, FilePath, StorageKey};
 
 use super::*;
@@ -40,7 +40,7 @@ impl MemorySource {
         let content =
             Content { hash: ContentHash::compute(text.as_bytes()), size: text.len() as u64 };
         let version = VersionReference::for_entry(create_path(name), content, StorageKey([0; 8]));
-        Some(FileValue::Content(version, FileMode::Regular))
+        Some(FileValue::Content(version.into(), FileMode::Regular))
     }
 
     async fn send_request(&self) -> Result<()> {
@@ -62,7 +62,7 @@ impl Source for MemorySource {
         Ok((number as usize, Revision::Number(number)))
     }
 
-    async fn list_directory(&self, &number: &usize, path: &str) -> Result<Level> {
+    async fn list_directory(&self, &number: &usize, path: &str, _: bool) -> Result<Level> {
         if number == 0 {
             drop(self.first_tree_gate.read().await);
         }
@@ -98,11 +98,11 @@ impl Source for MemorySource {
         true
     }
 
-    async fn read_contents(&self, versions: &[VersionReference]) -> Vec<Result<Bytes>> {
+    async fn read_contents(&self, versions: &[ProvenVersion]) -> Vec<Result<Bytes>> {
         let outcome = self.send_request().await;
         self.batch_count.fetch_add(1, SeqCst);
         self.fetched_count.fetch_add(versions.len(), SeqCst);
-        let read_content = |version: &VersionReference| {
+        let read_content = |ProvenVersion { reference: version, .. }: &ProvenVersion| {
             let mut texts = self
                 .trees
                 .iter()
@@ -154,7 +154,7 @@ impl Fixture {
         let Kind::Directory { path, .. } = &inode.kind else {
             panic!("name={} is a file", inode.name)
         };
-        self.namespace.load_listing(inode.number, path).await
+        self.namespace.load_listing(inode.number, path, false).await
     }
 
     async fn look_up_path(&self, path: &str) -> Result<Arc<Inode>> {
@@ -245,6 +245,28 @@ async fn scattered_reads_prefetch_little_and_outlive_a_failed_prefetch() {
     fixture.source.is_down.store(false, SeqCst);
     assert_eq!(fixture.read_text("000/0301").await.unwrap(), "301");
     assert_eq!(fixture.read_text("000/0300").await.unwrap(), "300");
+}
+
+#[tokio::test]
+async fn directories_are_prefetched_only_while_scans_reach_them() {
+    let create_name = |index| format!("{:03}/{}/{}", index / 8, index / 4 % 2, index % 4);
+    let fixture = Fixture::new([(0..1600).map(|index| (create_name(index), "x".into())).collect()]);
+    let read_files = async |indexes: Vec<usize>| {
+        let [batch_count, fetched_count] =
+            [&fixture.source.batch_count, &fixture.source.fetched_count];
+        for index in indexes {
+            fixture.read_text(&create_name(index)).await.unwrap();
+            for _ in 0..10 {
+                tokio::task::yield_now().await;
+            }
+        }
+        [batch_count, fetched_count].map(|count| count.swap(0, SeqCst))
+    };
+    // No second directory is read, and only the first 32 are fetched.
+    let [_, fetched_count] = read_files((0..800).filter(|index| index % 8 < 4).collect()).await;
+    assert_eq!(fetched_count, (100 + 32) * 4);
+    // A directory takes two batches, or one if it is prefetched, as all second ones but the first are.
+    assert_eq!(read_files((800..1600).collect()).await, [100 * 3 + 1, 800]);
 }
 
 #[tokio::test]

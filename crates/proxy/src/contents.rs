@@ -263,7 +263,7 @@ impl Contents {
             return;
         }
         let permit = self.batch_permits.acquire().await;
-        let versions = Vec::from_iter(loads.iter().map(|load| load.version.clone()));
+        let versions = Vec::from_iter(loads.iter().map(|load| load.version.clone().into()));
         let client = self.batch_client.with_authorization_of(&caller.credentials);
         let results = client.read_contents(&versions).await;
         drop(permit);

@@ -17,6 +17,7 @@ pub mod merges;
 pub mod past_listings;
 pub mod patterns;
 pub mod polls;
+mod proofs;
 pub mod purges;
 pub mod reads;
 mod rename_conflicts;

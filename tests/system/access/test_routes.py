@@ -135,6 +135,9 @@ def list_read_cases(root: str, denied: str, secret: Json, public: Json, state: J
         "get_tree_page": [
             *cover_prefixes("tree/pages", number=number),
             *cover_prefixes("tree/pages", number=number, shallow="true"),
+            *cover_prefixes(
+                "tree/pages", number=number, shallow="true", subtree="true", proofs="true"
+            ),
             *cover_prefixes("tree/pages", tag=tag),
         ],
         "get_tree_files": [send("POST", "tree/files", number=number, paths=[path])],

@@ -136,6 +136,28 @@ async def test_lockable_files_and_mixed_spellings_equal_their_clone(cluster, tmp
             assert describe_tree(root) == expected, prefix
 
 
+async def test_large_tree_from_shared_subtrees_equals_its_clone(cluster, tmp_path):
+    admin, root = cluster.nodes[0].client, tmp_path / "mount"
+    names = [f"{index // 100}/{index // 20 % 5}/{index % 20}.psd" for index in range(4500)]
+    files = {f"shared/main/{name}": name.encode() for name in names}
+    files |= {f"shared/main/{index}/3/.deltastorelockable": b"1*\n" for index in range(45)}
+    versions, items = {}, list(files.items())
+    for part in (items[:4000], items[4000:]):
+        versions |= {version["path"]: version for version in await save_change(admin, dict(part))}
+    for index in range(0, 45, 5):
+        edited = versions[f"shared/main/{index}/1/1.psd"]
+        await admin.save_file(edited["path"], b"edited", [edited])
+        await admin.save_file(f"shared/main/{index}/new/deep/.deltastorelockable", b"*\n")
+    for number in ("2", "20"):
+        expected = await clone_tree(admin, "shared/main", tmp_path / number, "--change", number)
+        async with open_mount(admin, "shared/main", root, "--change", "10") as mount:
+            assert len(describe_tree(root)) > len(names)
+            await mount.update_tree("--change", number)
+            assert describe_tree(root) == expected
+        async with open_mount(admin, "shared/main", root, "--change", number):
+            assert describe_tree(root) == expected
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mount reads only the ancestors")
 async def test_invalid_lockable_file_has_the_same_effect_as_in_a_clone(cluster, tmp_path):
     admin, root = cluster.nodes[0].client, tmp_path / "mount"

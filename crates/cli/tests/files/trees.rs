@@ -5,8 +5,8 @@ use std::io::Write;
 use std::net::TcpStream;
 
 use deltastore_client::{
-    Client, ClientOptions, ListOptions, ListedFile, Method, SaveEntry, SaveRequest, SaveSource,
-    Tree, TreeSelector, Version,
+    Client, ClientOptions, DirectoryListing, ListOptions, ListedFile, Method, ProvenVersion,
+    SaveEntry, SaveRequest, SaveSource, Tree, TreeSelector, Version,
 };
 use deltastore_model::api::{
     Grant, PurgeRequest, TagRequest, TokenReply, TreeQuery, TreeReply, VersionReference,
@@ -124,10 +124,20 @@ fn select_live(mut files: FileMap) -> FileMap {
 }
 
 /// Returns the files that a recursive listing reaches, which must meet no empty directory.
+/// The subtrees of the rebased tree must have the same listings.
 async fn walk_tree(client: &Client, tree: &Tree) -> FileMap {
     let (mut files, mut directories) = (FileMap::new(), vec![PREFIX.to_owned()]);
+    let rebased_tree = client.rebase_tree(tree).await.unwrap();
+    let mut sublistings = BTreeMap::<String, DirectoryListing>::new();
     while let Some(directory) = directories.pop() {
         let listing = client.list_directory(tree, &directory).await.unwrap();
+        let mut subtree = match sublistings.remove(&directory) {
+            Some(sublisting) => sublisting,
+            None => client.list_subtree(&rebased_tree, &directory).await.unwrap(),
+        };
+        let paths = subtree.subdirectories.iter().map(|name| format!("{directory}{name}/"));
+        sublistings.extend(paths.zip(subtree.sublistings.drain(..)));
+        assert!(subtree == listing, "{directory}");
         assert!(directory == PREFIX || listing != Default::default(), "{directory}");
         directories.extend(listing.subdirectories.iter().map(|name| format!("{directory}{name}/")));
         files.extend(index_files(listing.files));
@@ -260,6 +270,14 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
     let (built_count, repeated_count) = (after[0] - before[0], after[1] - before[1] - 4 * 6);
     assert!((2..=2 + repeated_count).contains(&built_count), "before={before:?} after={after:?}");
 
+    assert_eq!(client.rebase_tree(&tree).await.unwrap().position.number, shared_number);
+    check_tree(client, &TreeSelector::Number(number)).await;
+    let count_sublistings = async |name| {
+        client.list_subtree(&tree, &format!("{PREFIX}{name}")).await.unwrap().sublistings.len()
+    };
+    // Only the second has at most 4,096 files.
+    assert_eq!([count_sublistings("a/").await, count_sublistings("c/").await], [0, 1]);
+
     create_tag(
         client,
         "game/many",
@@ -285,6 +303,43 @@ async fn large_tree_shares_its_pages_between_numbers_obeys_a_purge_and_survives_
     depot.cluster.kill_node("a2");
     assert!(read_tree(client, &first.0).await == files);
     check_tree(client, &TreeSelector::Heads).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn proof_of_a_page_reads_only_its_version_and_obeys_rights_and_purges() {
+    let mut depot = Depot::start().await;
+    let number = depot.save_files(["a/1", "b/1"].map(|name| (name.into(), [false; 2]))).await;
+    let (client, reader) = (&depot.client, &depot.create_reader(vec![format!("{PREFIX}a/")]).await);
+    let tree = Tree { requests_proofs: true, ..Tree::at_number(PREFIX, number) };
+    let get_version = async |client: &Client, name| {
+        let listing = client.list_directory(&tree, &format!("{PREFIX}{name}/")).await.unwrap();
+        let head = &listing.files[0].heads[0];
+        let reference = deltastore_client::VersionReference::from_version(head).unwrap();
+        ProvenVersion { reference, proof: Some(head.proof.unwrap()) }
+    };
+    let (readable, hidden) = (get_version(reader, "a").await, get_version(client, "b").await);
+    let read_versions = async |versions: &[ProvenVersion]| {
+        let results = reader.read_contents(versions).await.into_iter();
+        Vec::from_iter(results.map(|result| result.map_err(|error| error.get_code().unwrap())))
+    };
+    let mut moved = hidden.clone();
+    moved.reference.path = readable.reference.path.clone();
+    let invalid = ProvenVersion { proof: hidden.proof, ..readable.clone() };
+    assert_eq!(
+        read_versions(&[readable.clone(), hidden, moved, invalid]).await,
+        [
+            Ok("content".into()),
+            Err(ErrorCode::Forbidden),
+            Err(ErrorCode::NotFound),
+            Ok("content".into())
+        ]
+    );
+
+    let (path, versions) = (depot.source.path.to_string(), vec![depot.source.id]);
+    let (shelved, hashes) = Default::default();
+    let purge = PurgeRequest { path, versions, shelved, hashes, reason: "test".into() };
+    while !client.purge_contents(&purge).await.unwrap().unconfirmed_nodes.is_empty() {}
+    assert_eq!(read_versions(&[readable]).await, [Err(ErrorCode::Purged)]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

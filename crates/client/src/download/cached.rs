@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_cache::{ContentCache, Entry};
-use deltastore_model::api::{self, ReadEntry, ReadHeader, ReadRequest, ReadResult};
+use deltastore_model::api::{self, ProvenContent, ReadEntry, ReadHeader, ReadRequest, ReadResult};
 use deltastore_model::{Content, ErrorCode};
 use hyper::Method;
 
@@ -99,7 +99,7 @@ impl Client {
         let Some(cache) = set.cache.clone().filter(|_| !hits.is_empty()) else {
             return Default::default();
         };
-        let versions = Vec::from_iter(hits.iter().map(|hit| &set.downloads[hit.0].version));
+        let versions = Vec::from_iter(hits.iter().map(|hit| (&set.downloads[hit.0].version, None)));
         let (shared_set, shared_cache) = (set.clone(), cache.clone());
         // The copies take as long as the lookups, and are temporary files until those allow them.
         let restore_outputs = run_blocking(move || {
@@ -136,7 +136,7 @@ impl Client {
         &self,
         route: Route<'_>,
         window: &Window,
-        versions: &[&VersionReference],
+        versions: &[(&VersionReference, Option<ProvenContent>)],
     ) -> Vec<Result<Content>> {
         let look_up = |endpoint, pending: Vec<usize>| {
             self.send_lookups(endpoint, pending.into_iter().map(|index| versions[index]).collect())
@@ -147,11 +147,12 @@ impl Client {
     async fn send_lookups(
         &self,
         endpoint: Arc<Endpoint>,
-        versions: Vec<&VersionReference>,
+        versions: Vec<(&VersionReference, Option<ProvenContent>)>,
     ) -> Result<Vec<Result<Content>>> {
-        let create_entry = |VersionReference { path, id, .. }: &VersionReference| ReadEntry {
-            path: path.to_string(),
-            id: *id,
+        let create_entry = |(version, proof): (&VersionReference, _)| ReadEntry {
+            path: version.path.to_string(),
+            id: version.id,
+            proof,
             lookup_only: true,
             ..ReadEntry::default()
         };

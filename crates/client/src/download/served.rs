@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_cache::{ContentCache, Entry, SpoolDirectory, VerifiedFile};
+use deltastore_model::api::ProvenContent;
+use deltastore_model::{Content, ReadProof};
 use futures::{StreamExt, stream};
 
 use super::cached::check_lookup;
@@ -17,14 +19,43 @@ use crate::routing::Route;
 use crate::window::Window;
 use crate::{Client, Error, Progress, Result, VersionReference};
 
+/// Up to this size a node gathers the contents of other holders, which costs less than a request to each.
+const GATHERED_BYTES_MAX: u64 = 256 << 10;
+
+/// A version, with the proof from its tree page if it has one.
+#[derive(Clone, Debug)]
+pub struct ProvenVersion {
+    pub reference: VersionReference,
+    pub proof: Option<ReadProof>,
+}
+
+impl From<VersionReference> for ProvenVersion {
+    fn from(reference: VersionReference) -> Self {
+        Self { reference, proof: None }
+    }
+}
+
+impl ProvenVersion {
+    fn get_proven_content(&self) -> Option<ProvenContent> {
+        let Content { hash, size } = self.reference.content;
+        Some(ProvenContent { hash, size, proof: self.proof? })
+    }
+}
+
 impl Client {
     /// Returns the content of each of `versions`, in order. They should be smaller than a chunk.
-    pub async fn read_contents(&self, versions: &[VersionReference]) -> Vec<Result<Bytes>> {
+    pub async fn read_contents(&self, versions: &[ProvenVersion]) -> Vec<Result<Bytes>> {
         let topology = match self.get_topology().await {
             Ok(topology) => topology,
             Err(error) => return vec![Err(error); versions.len()],
         };
-        let items = versions.iter().enumerate().map(|(i, v)| (i, v.storage_key, v.content.size));
+        let references = versions.iter().map(|version| &version.reference);
+        let total_bytes: u64 = references.clone().map(|version| version.content.size).sum();
+        let shared_key = versions.first().map(|version| version.reference.storage_key);
+        let shared_key = shared_key.filter(|_| total_bytes <= GATHERED_BYTES_MAX);
+        let items = references.enumerate().map(|(index, version)| {
+            (index, shared_key.unwrap_or(version.storage_key), version.content.size)
+        });
         let read_batch = |Batch { storage_key, indexes, .. }| {
             let versions = Vec::from_iter(indexes.iter().map(|&index| versions[index].clone()));
             let read = self.clone().read_batch(Route::Content(storage_key), versions);
@@ -40,7 +71,7 @@ impl Client {
     async fn read_batch(
         self,
         route: Route<'static>,
-        versions: Vec<VersionReference>,
+        versions: Vec<ProvenVersion>,
     ) -> Vec<Result<Bytes>> {
         let cached = self.load_cached(route, &versions, ContentCache::read_entry).await;
         let misses = versions.iter().zip(&cached).filter(|(_, cached)| cached.is_none());
@@ -52,9 +83,9 @@ impl Client {
         }));
         if let Some(cache) = self.content_cache {
             let pairs = versions.iter().zip(&results);
-            let contents = Vec::from_iter(
-                pairs.filter_map(|(version, bytes)| Some((version.content, bytes.clone().ok()?))),
-            );
+            let contents = Vec::from_iter(pairs.filter_map(|(version, bytes)| {
+                Some((version.reference.content, bytes.clone().ok()?))
+            }));
             // The reader does not wait for the disk.
             tokio::task::spawn_blocking(move || {
                 cache.add_contents(&Vec::from_iter(
@@ -69,18 +100,20 @@ impl Client {
     async fn load_cached<T: Send + 'static>(
         &self,
         route: Route<'_>,
-        versions: &[VersionReference],
+        versions: &[ProvenVersion],
         load: fn(&ContentCache, &Entry) -> Option<T>,
     ) -> Vec<Option<Result<T>>> {
         let mut results = Vec::from_iter(versions.iter().map(|_| None));
         let Some(cache) = self.content_cache.clone() else { return results };
-        let entries = cache.find_entries(versions.iter().map(|version| version.content));
+        let entries = cache.find_entries(versions.iter().map(|version| version.reference.content));
         let hits =
             Vec::from_iter(entries.into_iter().enumerate().filter_map(|(i, e)| Some((i, e?))));
         if hits.is_empty() {
             return results;
         }
-        let hit_versions = Vec::from_iter(hits.iter().map(|(index, _)| &versions[*index]));
+        let hit_versions = hits.iter().map(|(index, _)| &versions[*index]);
+        let hit_versions =
+            Vec::from_iter(hit_versions.map(|hit| (&hit.reference, hit.get_proven_content())));
         let lookups = self.look_up_versions(route, &Window::default(), &hit_versions).await;
         run_blocking(move || {
             for ((index, entry), lookup) in hits.into_iter().zip(lookups) {
@@ -95,15 +128,20 @@ impl Client {
     async fn fetch_contents(
         &self,
         route: Route<'_>,
-        versions: Vec<VersionReference>,
+        versions: Vec<ProvenVersion>,
     ) -> Vec<Result<Bytes>> {
         if versions.is_empty() {
             return Vec::new();
         }
-        let total_bytes: u64 = versions.iter().map(|version| version.content.size).sum();
-        let create_download = |version| Download { version, output: "".into(), base: None };
-        let downloads = Vec::from_iter(versions.into_iter().map(create_download));
-        let reads = Vec::from_iter(downloads.iter().map(ChunkRead::new));
+        let total_bytes: u64 = versions.iter().map(|version| version.reference.content.size).sum();
+        let create_read = |version: ProvenVersion| {
+            let proof = version.get_proven_content();
+            let download = Download { version: version.reference, output: "".into(), base: None };
+            let mut read = ChunkRead::new(&download);
+            read.entry.proof = proof;
+            (download, read)
+        };
+        let (downloads, reads): (Vec<_>, Vec<_>) = versions.into_iter().map(create_read).unzip();
         let chunks = self.read_chunks(route, &Window::default(), &reads).await;
         let decode_chunks = move || {
             Vec::from_iter(downloads.into_iter().zip(chunks).map(|(download, chunk)| {
@@ -134,10 +172,9 @@ impl Client {
         version: &VersionReference,
         base: Option<&VersionReference>,
     ) -> Result<VerifiedFile> {
-        let (route, versions) =
-            (Route::Content(version.storage_key), std::slice::from_ref(version));
+        let (route, versions) = (Route::Content(version.storage_key), [version.clone().into()]);
         if let Some(result) =
-            self.load_cached(route, versions, ContentCache::open_entry).await.remove(0)
+            self.load_cached(route, &versions, ContentCache::open_entry).await.remove(0)
         {
             return result;
         }

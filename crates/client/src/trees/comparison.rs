@@ -147,7 +147,7 @@ impl Client {
         };
         let common_range = (&common.directory, [common.number, right[right_index].number]);
         for (directory, numbers) in Vec::from_iter(ranges.chain([common_range])) {
-            add_files(directory, &self.fetch_difference(directory, numbers).await?);
+            add_files(directory, &self.fetch_difference(directory, numbers, false).await?);
         }
         trees.iter().for_each(|tree| add_files(&tree.prefix, &tree.overrides));
         Ok(Some(paths.into_values().collect()))

@@ -22,7 +22,7 @@ pub(super) fn select_under<'a>(
     files.range(prefix.to_owned()..).take_while(move |(key, _)| key.starts_with(prefix))
 }
 
-fn merge_batch(
+pub(super) fn merge_batch(
     batch: Vec<ListedFile>,
     overrides: &mut Peekable<impl Iterator<Item = (String, ListedFile)>>,
 ) -> Vec<ListedFile> {

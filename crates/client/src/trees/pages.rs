@@ -29,6 +29,15 @@ const DECODE_CONCURRENCY: usize = 4;
 
 pub(super) type FileStream = BoxStream<'static, Result<Vec<ListedFile>>>;
 
+/// The tree from which a listing starts, and its first page.
+pub(super) struct SharedBase {
+    pub number: ChangeNumber,
+    /// The files in which the listed tree differs from it.
+    pub overrides: FileMap,
+    first_page: Bytes,
+    next_cursor: Option<String>,
+}
+
 async fn decode_page(page: Bytes) -> Result<Vec<ListedFile>> {
     let files = run_job(page.len() <= SHORT_PAGE_BYTES_MAX, move || decode_tree_page(&page)).await;
     let files = files.map_err(|error| Error::InvalidReply(error.message))?;
@@ -89,28 +98,45 @@ impl Client {
         self.stream_pages(query, 0).try_fold(BTreeMap::new(), add_page).await
     }
 
+    /// Returns the files of all pages of the shallow `query`, in order, and their `is_subtree`.
+    pub(super) async fn fetch_directory(
+        &self,
+        query: TreePageQuery,
+    ) -> Result<(Vec<ListedFile>, bool)> {
+        let (header, page) = self.fetch_indexed_page(&query, 0).await?;
+        let mut files = decode_page(page).await?;
+        if header.next_cursor.is_some() {
+            let query = TreePageQuery { cursor: header.next_cursor, ..query };
+            files.append(&mut self.stream_pages(query, 1).try_concat().await?);
+        }
+        Ok((files, header.is_subtree))
+    }
+
     /// Returns the heads at `number` of the files under `prefix` that have others at `from`.
     pub(super) async fn fetch_difference(
         &self,
         prefix: &str,
         [from, number]: [ChangeNumber; 2],
+        proofs: bool,
     ) -> Result<FileMap> {
         if from == number {
             return Ok(FileMap::new());
         }
         let (prefix, from) = (prefix.into(), Some(from));
-        self.collect_pages(TreePageQuery { prefix, number, from, ..Default::default() }).await
+        self.collect_pages(TreePageQuery { prefix, number, from, proofs, ..Default::default() })
+            .await
     }
 
-    /// Returns the files under `prefix` at `number`, deleted or not, in order of their folded paths.
-    pub(super) async fn stream_numbered_files(
+    /// Follows the shared numbers of the tree at `number`. `proofs` applies to the overrides.
+    pub(super) async fn fetch_shared_base(
         &self,
         prefix: &str,
         number: ChangeNumber,
-    ) -> Result<FileStream> {
+        proofs: bool,
+    ) -> Result<SharedBase> {
         let mut query = TreePageQuery { prefix: prefix.into(), number, ..Default::default() };
         let mut steps = Vec::new();
-        let (cursor, page) = loop {
+        let (next_cursor, first_page) = loop {
             let (header, page) = self.fetch_indexed_page(&query, 0).await?;
             match header.shared_number {
                 None => break (header.next_cursor, page),
@@ -126,12 +152,25 @@ impl Client {
                 }
             }
         };
-        let fetches = steps.into_iter().rev().map(|numbers| self.fetch_difference(prefix, numbers));
+        let fetches =
+            steps.into_iter().rev().map(|numbers| self.fetch_difference(prefix, numbers, proofs));
         let mut overrides = FileMap::new();
         try_join_all(fetches).await?.iter_mut().for_each(|later| overrides.append(later));
-        let query = TreePageQuery { cursor, ..query };
+        Ok(SharedBase { number: query.number, overrides, first_page, next_cursor })
+    }
+
+    /// Returns the files under `prefix` at `number`, deleted or not, in order of their folded paths.
+    pub(super) async fn stream_numbered_files(
+        &self,
+        prefix: &str,
+        number: ChangeNumber,
+    ) -> Result<FileStream> {
+        let SharedBase { number, overrides, first_page, next_cursor: cursor } =
+            self.fetch_shared_base(prefix, number, false).await?;
+        let query = TreePageQuery { prefix: prefix.into(), number, cursor, ..Default::default() };
         let later_pages = query.cursor.is_some().then(|| self.stream_pages(query, 1));
-        let pages = stream::once(decode_page(page)).chain(stream::iter(later_pages).flatten());
+        let pages =
+            stream::once(decode_page(first_page)).chain(stream::iter(later_pages).flatten());
         Ok(apply_overrides(pages, overrides).boxed())
     }
 

@@ -67,6 +67,9 @@ pub struct VersionDocument {
     /// Present if the version is only shelved, and so is in no log of `path`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shelf: Option<Box<super::ShelfLocation>>,
+    /// Only from a compact page whose query has `proofs`.
+    #[serde(skip)]
+    pub proof: Option<crate::ReadProof>,
 }
 
 impl From<Version> for VersionDocument {
@@ -87,6 +90,7 @@ impl From<Version> for VersionDocument {
             size: entry.content.map_or(0, |content| content.size),
             deleted: entry.content.is_none(),
             purged: false,
+            proof: None,
             author,
             message,
             site: stamp.site,

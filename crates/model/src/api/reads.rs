@@ -4,7 +4,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::{BodyFormat, CHUNK_BYTES, ErrorReply};
-use crate::{ContentHash, VersionId};
+use crate::{ContentHash, ReadProof, VersionId};
 
 /// The body of `POST /v1/read`. The reply is one frame for each entry, in any order, with a
 /// `ReadHeader`. The client checks the hashes.
@@ -35,6 +35,18 @@ pub struct ReadEntry {
     /// `content` with an empty payload, or the failure that the rights or a purge give a read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lookup_only: bool,
+    /// Saves the node a lookup in the catalog. It is ignored with `base`, and if it is invalid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub proof: Option<ProvenContent>,
+}
+
+/// The fields of a version in a reply to `GET /v1/tree/pages` with `proofs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ProvenContent {
+    pub hash: ContentHash,
+    pub size: u64,
+    pub proof: ReadProof,
 }
 
 /// A byte string from which a client gets a content: concatenated encodings, each a delta against

@@ -6,7 +6,8 @@ use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 
 use super::{BodyFormat, ChangeSelector};
 use crate::{
-    ChangeId, ContentHash, ErrorCode, FileId, FilePath, LockRequestId, StorageKey, VersionId,
+    ChangeId, ContentHash, ErrorCode, FileId, FilePath, LockRequestId, ReadProof, StorageKey,
+    VersionId,
 };
 
 macro_rules! define_string_schema {
@@ -31,6 +32,7 @@ define_string_schema! {
     ChangeSelector => "^([0-9]{1,11}|[0-9a-f]{12,32})$",
     ContentHash => "^[0-9a-f]{64}$",
     StorageKey => "^[0-9a-f]{16}$",
+    ReadProof => "^[0-9a-f]{48}$",
     FilePath => "^[^/]+(/[^/]+)*$",
     ErrorCode => "^[a-z_]+$",
     BodyFormat => "^(raw|snapshot|delta:[0-9a-f]{64})$",

@@ -82,6 +82,7 @@ impl ChangeTable {
             self.0.get(&version.change)?.clone();
         Some(VersionDocument {
             shelf: None,
+            proof: None,
             id: version.id,
             file_id: version.file_id,
             path: version.path,
@@ -203,6 +204,12 @@ pub struct TreePageQuery {
     /// subdirectory, or all of them if they may spell it differently.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub shallow: bool,
+    /// With `shallow`: selects all files with content under `prefix`, if one page can have them.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub subtree: bool,
+    /// Adds 24 bytes to each numbered version with content, for the `proof` of `POST /v1/read`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub proofs: bool,
     /// In place of `number`, selects the files in which this tag differs from its base.
     pub tag: Option<String>,
     pub cursor: Option<String>,

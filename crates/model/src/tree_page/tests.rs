@@ -9,6 +9,7 @@ fn create_head(random: &mut StdRng, path: &FilePath, change_index: u8) -> Versio
     let id = VersionId(random.random());
     VersionDocument {
         shelf: None,
+        proof: None,
         id,
         file_id: id.into(),
         path: path.clone(),
@@ -48,6 +49,7 @@ fn create_random_head(random: &mut StdRng, file_path: &FilePath) -> VersionDocum
     head.origin = Origin::ALL.choose(random).copied().filter(|_| random.random());
     head.attributes.extend(random.random_bool(0.3).then(|| ("mode".into(), "755".into())));
     head.purged = random.random();
+    head.proof = Some(ReadProof(random.random())).filter(|_| random.random());
     if random.random_bool(0.2) {
         (head.hash, head.size, head.deleted) = (None, 0, true);
     }
@@ -70,7 +72,11 @@ fn page_keeps_every_field() {
     let random = &mut StdRng::seed_from_u64(1);
     for file_count in [0, 1, 2000] {
         let files = create_random_files(random, file_count);
-        let header = TreePageHeader { next_cursor: Some("cursor".into()), shared_number: Some(7) };
+        let header = TreePageHeader {
+            next_cursor: Some("cursor".into()),
+            shared_number: Some(7),
+            is_subtree: true,
+        };
         let page = encode_tree_page(&header, &files);
         assert_eq!(decode_tree_page_header(&page).unwrap(), header);
         assert_eq!(decode_tree_page(&page).unwrap(), files);

@@ -4,6 +4,7 @@
 //! token   = "ds1." base64url(JSON identity, MAC)
 //! receipt = "dr1." base64url(encryption of a keyed hash of the scope and the postcard staged content)
 //! ticket  = "dt1." base64url(JSON identity, MAC that also covers the version)
+//! proof   = MAC of a version and its storage key, encryption of that key with the MAC as the nonce
 //! cursor  = base64url(nonce, ChaCha20-Poly1305 ciphertext)
 //! ```
 //!
@@ -17,7 +18,9 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use deltastore_cluster::StagedContent;
 use deltastore_model::api::{Grant, Identity, TokenReply};
-use deltastore_model::{ErrorCode, FilePath, Result, VersionId};
+use deltastore_model::{
+    Content, ErrorCode, FilePath, HistoryId, ReadProof, Result, StorageKey, VersionId,
+};
 use quick_cache::sync::Cache;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
@@ -33,6 +36,7 @@ const RECEIPT_PREFIX: &str = "dr1.";
 const TICKET_PREFIX: &str = "dt1.";
 const TICKET_VALIDITY: jiff::SignedDuration = jiff::SignedDuration::from_mins(10);
 const TOKEN_BYTES_MAX: usize = 16 << 10;
+const PROOF_MAC_BYTES: usize = 16;
 
 /// What a receipt is valid for.
 pub struct ReceiptScope<'a> {
@@ -47,6 +51,14 @@ impl ReceiptScope<'_> {
         let fields = (self.site, self.user, self.path.get_folded(), self.first_parent);
         postcard::to_stdvec(&fields).expect("a scope is serializable")
     }
+}
+
+/// What a `ReadProof` states, besides the storage key.
+pub struct ProofScope<'a> {
+    pub history_id: HistoryId,
+    pub path: &'a FilePath,
+    pub id: VersionId,
+    pub content: Content,
 }
 
 /// Signs payloads of one kind.
@@ -103,6 +115,8 @@ pub struct ClusterSecret {
     receipt_key: [u8; 32],
     mask_key: [u8; 32],
     tickets: Signer,
+    proof_mac_key: [u8; 32],
+    proof_cipher_key: [u8; 32],
     cursor_cipher: LessSafeKey,
     cursor_nonce_key: [u8; 32],
     /// The tokens with a valid MAC that were used recently, by their hash.
@@ -119,6 +133,8 @@ impl ClusterSecret {
             receipt_key: derive_key("deltastore 1 receipt"),
             mask_key: derive_key("deltastore 1 storage key"),
             tickets: Signer { prefix: TICKET_PREFIX, key: derive_key("deltastore 1 ticket") },
+            proof_mac_key: derive_key("deltastore 1 read proof"),
+            proof_cipher_key: derive_key("deltastore 1 read proof cipher"),
             cursor_cipher: LessSafeKey::new(cursor_key.expect("the key has 32 bytes")),
             cursor_nonce_key: derive_key("deltastore 1 cursor nonce"),
             principals: Cache::new(CACHED_TOKEN_COUNT),
@@ -233,6 +249,35 @@ impl ClusterSecret {
         (identity.grant.expires? > jiff::Timestamp::now()).then(|| Principal::new(identity).ok())?
     }
 
+    fn compute_proof_mac(&self, scope: &ProofScope, key: StorageKey) -> [u8; PROOF_MAC_BYTES] {
+        let ProofScope { history_id, path, id, content } = scope;
+        let (size, path) = (content.size.to_le_bytes(), path.get_folded().as_bytes());
+        let message = [&history_id.0[..], &id.0, &content.hash.0, &size, &key.0, path].concat();
+        let hash = blake3::keyed_hash(&self.proof_mac_key, &message);
+        *hash.as_bytes().first_chunk().expect("a longer digest")
+    }
+
+    /// Encrypts or decrypts the storage key of the proof with `mac`.
+    fn apply_proof_cipher(&self, mac: &[u8], key: [u8; 8]) -> [u8; 8] {
+        let stream = blake3::keyed_hash(&self.proof_cipher_key, mac);
+        std::array::from_fn(|index| key[index] ^ stream.as_bytes()[index])
+    }
+
+    pub(crate) fn create_proof(&self, scope: &ProofScope, key: StorageKey) -> ReadProof {
+        let (mac, mut proof) = (self.compute_proof_mac(scope, key), ReadProof::default());
+        proof.0[..PROOF_MAC_BYTES].copy_from_slice(&mac);
+        proof.0[PROOF_MAC_BYTES..].copy_from_slice(&self.apply_proof_cipher(&mac, key.0));
+        proof
+    }
+
+    /// Returns the storage key in `proof`, if that was created for `scope`.
+    pub(crate) fn verify_proof(&self, scope: &ProofScope, proof: ReadProof) -> Option<StorageKey> {
+        let (mac, ciphertext) = proof.0.split_first_chunk::<PROOF_MAC_BYTES>()?;
+        let key = StorageKey(self.apply_proof_cipher(mac, ciphertext.try_into().ok()?));
+        // `blake3::Hash` compares in constant time.
+        (blake3::hash(mac) == blake3::hash(&self.compute_proof_mac(scope, key))).then_some(key)
+    }
+
     /// Returns a substitute for `value`, against which a client cannot test a guess.
     pub(crate) fn mask_value(&self, value: &[u8]) -> blake3::Hash {
         blake3::keyed_hash(&self.mask_key, value)
@@ -316,6 +361,38 @@ mod tests {
         let expired = Grant { expires: Some(jiff::Timestamp::UNIX_EPOCH), ..create_grant() };
         let token = secret.create_token(expired).unwrap().token;
         assert!(secret.verify_token(token.as_bytes()).unwrap_err().message.contains("expired"));
+    }
+
+    #[test]
+    fn proof_hides_its_key_and_is_valid_only_unchanged_and_for_its_scope() {
+        let (secret, key) = (ClusterSecret::new([1; 32]), StorageKey([7; 8]));
+        let [path, other_path] = ["art/a", "art/b"].map(|path| FilePath::parse(path).unwrap());
+        let content = Content { hash: Default::default(), size: 1 };
+        let scope = ProofScope {
+            history_id: HistoryId([1; 8]),
+            path: &path,
+            id: VersionId([2; 16]),
+            content,
+        };
+        let proof = secret.create_proof(&scope, key);
+        assert_eq!(secret.verify_proof(&scope, proof), Some(key));
+        assert!(!proof.0.ends_with(&key.0));
+        assert_eq!(ClusterSecret::new([2; 32]).verify_proof(&scope, proof), None);
+        let hash = deltastore_model::ContentHash([1; 32]);
+        for other_scope in [
+            ProofScope { history_id: HistoryId::default(), ..scope },
+            ProofScope { path: &other_path, ..scope },
+            ProofScope { id: VersionId::default(), ..scope },
+            ProofScope { content: Content { size: 2, ..content }, ..scope },
+            ProofScope { content: Content { hash, ..content }, ..scope },
+        ] {
+            assert_eq!(secret.verify_proof(&other_scope, proof), None);
+        }
+        for index in 0..proof.0.len() {
+            let mut mutated = proof;
+            mutated.0[index] ^= 1;
+            assert_eq!(secret.verify_proof(&scope, mutated), None);
+        }
     }
 
     #[test]

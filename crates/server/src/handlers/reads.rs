@@ -16,6 +16,7 @@ use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HeaderValue};
 use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size, look_up_versions};
 use super::disclosure::Viewer;
 use super::downloads::{convert_read_error, get_content, get_delta_kinds, get_format};
+use super::proofs::find_targets;
 use crate::http::*;
 use crate::service::{Call, Service};
 
@@ -185,15 +186,12 @@ fn group_jobs(jobs: impl Iterator<Item = ReadJob>) -> Vec<ReadGroup> {
 pub async fn read_contents(call: &mut Call) -> HandlerResult {
     let ReadRequest { entries } = call.read_json(BATCH_JSON_BYTES_MAX).await?;
     check_batch_size(entries.len())?;
-    let (mut targets, mut bases) = (Vec::new(), Vec::new());
+    let mut bases = Vec::new();
     for entry in &entries {
-        targets.push((&*entry.path, entry.id));
         bases.extend(entry.base.map(|id| (&**entry.base_path.as_ref().unwrap_or(&entry.path), id)));
     }
-    let (versions, bases) = tokio::join!(
-        look_up_versions(call, targets.into_iter()),
-        look_up_versions(call, bases.into_iter())
-    );
+    let (versions, bases) =
+        tokio::join!(find_targets(call, &entries), look_up_versions(call, bases.into_iter()));
     let mut bases = bases.into_iter();
     let jobs = entries.into_iter().zip(versions).enumerate().map(|(index, (entry, version))| {
         // A base is only a hint: without it, the payload is the content.

@@ -18,6 +18,7 @@ use super::batches::{BATCH_JSON_BYTES_MAX, check_batch_size};
 use super::changes::DepotPrefix;
 use super::disclosure::Viewer;
 use super::listings::{create_message_filter, estimate_file_bytes, reserve_page};
+use super::proofs::Prover;
 use super::tags::open_tag;
 use super::trees::describe_file;
 use crate::http::*;
@@ -34,11 +35,17 @@ const INLINE_FILE_COUNT_MAX: usize = 512;
 /// No number bounds the versions that a tag lists, so their stamps are read again in each period.
 const TAG_PAGE_PERIOD_S: i64 = 10;
 
+#[derive(Clone, Copy, Serialize)]
+struct PageOptions {
+    /// The page names a shared number instead of files, if the tree has one.
+    may_redirect: bool,
+    has_proofs: bool,
+}
+
 /// What a page shows besides the files that the token may read.
 #[derive(Serialize)]
 enum PageSource<'a> {
-    /// With the argument `may_redirect` of `build_tree_page`.
-    Numbers(&'a ComparisonQuery, TreeDigests, bool),
+    Numbers(&'a ComparisonQuery, TreeDigests, PageOptions),
     /// The version of a tag, an offset in its manifest, and the index of the current period.
     Tag(deltastore_model::VersionId, u64, i64),
 }
@@ -61,37 +68,42 @@ async fn read_cached_page(
 /// Returns the files of `page` with their heads at its second number.
 fn describe_files(
     viewer: &Viewer,
+    prover: Option<Prover>,
     page: ComparisonPage,
 ) -> impl Iterator<Item = Option<FileDocument>> {
     page.files.into_iter().map(move |[from, to]| {
+        let proofs = Vec::from_iter(to.iter().map(|head| prover.as_ref()?.create_proof(head)));
         let file = describe_file(viewer, [if to.is_empty() { from } else { Vec::new() }, to])?;
-        let heads = file.to.into_iter().filter_map(|head| page.changes.join_version(head));
+        let heads = file.to.into_iter().zip(proofs).filter_map(|(head, proof)| {
+            Some(VersionDocument { proof, ..page.changes.join_version(head)? })
+        });
         Some(FileDocument { path: file.path, heads: heads.collect() })
     })
 }
 
-/// With `may_redirect`, the result names a shared number instead, if the tree has one.
-/// It also returns whether the replica that read the page had `digests`.
+/// Also returns whether the replica that read the page had `digests`.
 async fn build_tree_page(
     call: &mut Call,
     (query, digests): (&ComparisonQuery, TreeDigests),
-    may_redirect: bool,
+    PageOptions { may_redirect, has_proofs }: PageOptions,
 ) -> Result<(Vec<u8>, bool)> {
     let (node, [_, number]) = (&call.service.node, query.numbers);
     if may_redirect && let FileSelection::ChangedWithin(paths, _) = &query.selection {
         let depot = query.prefix.get_depot().unwrap_or_default();
         let shared_number = node.find_shared_number(depot, number, paths.clone()).await?;
         if shared_number > 0 {
-            let header = TreePageHeader { next_cursor: None, shared_number: Some(shared_number) };
+            let header =
+                TreePageHeader { shared_number: Some(shared_number), ..Default::default() };
             return Ok((encode_tree_page(&header, &[]), true));
         }
     }
     let page = node.compare_trees(query.clone()).await?;
     let is_current = page.digests == digests;
     let next_cursor = page.next_cursor.as_ref().map(|cursor| call.seal_cursor(cursor));
-    let header = TreePageHeader { next_cursor, shared_number: None };
+    let header = TreePageHeader { next_cursor, shared_number: None, is_subtree: page.is_subtree };
     Ok(run_inline(page.files.len() > INLINE_FILE_COUNT_MAX, || {
-        let files = Vec::from_iter(describe_files(&Viewer::new(call), page).flatten());
+        let (viewer, prover) = (Viewer::new(call), has_proofs.then(|| Prover::new(call)));
+        let files = Vec::from_iter(describe_files(&viewer, prover, page).flatten());
         (encode_tree_page(&header, &files), is_current)
     }))
 }
@@ -103,12 +115,15 @@ async fn read_tree_page(
 ) -> Result<Bytes> {
     let cursor: Option<ComparisonCursor> = call.open_cursor(query.cursor.as_deref())?;
     let may_redirect = cursor.is_none() && query.from.is_none() && !query.shallow;
+    let options = PageOptions { may_redirect, has_proofs: query.proofs };
     let paths = scope.readable_paths.clone();
     let selection = match query.shallow {
+        false if query.subtree => return Err(create_request_error("`subtree` needs `shallow`")),
         false => FileSelection::ChangedWithin(paths, cursor),
-        true if query.from.is_none() && query.prefix.ends_with('/') => {
-            FileSelection::Directory(paths, cursor)
-        }
+        true if query.from.is_none() && query.prefix.ends_with('/') => match cursor {
+            None if query.subtree => FileSelection::Subtree(paths),
+            cursor => FileSelection::Directory(paths, cursor),
+        },
         true => {
             return Err(create_request_error(
                 "`shallow` needs a prefix that ends with '/', and no `from`",
@@ -119,7 +134,9 @@ async fn read_tree_page(
     let (Service { node, page_cache, .. }, number) = (&*call.service, numbers[0].max(numbers[1]));
     let (tree, fetch) =
         ((scope.depot.clone(), number), node.get_tree_digests(&scope.depot, number));
-    let digests = page_cache.get_digests(tree, query.cursor.is_some(), fetch).await?;
+    // A directory is one of many that a client lists, like a later page.
+    let digests =
+        page_cache.get_digests(tree, query.cursor.is_some() || query.shallow, fetch).await?;
     let query = ComparisonQuery {
         prefix: scope.prefix.clone(),
         numbers,
@@ -127,9 +144,8 @@ async fn read_tree_page(
         limit: PAGE_FILE_COUNT,
     };
     let build_page =
-        async |call: &mut Call| build_tree_page(call, (&query, digests), may_redirect).await;
-    read_cached_page(call, (scope, PageSource::Numbers(&query, digests, may_redirect)), build_page)
-        .await
+        async |call: &mut Call| build_tree_page(call, (&query, digests), options).await;
+    read_cached_page(call, (scope, PageSource::Numbers(&query, digests, options)), build_page).await
 }
 
 /// Returns the readable lines of the manifest of `tag` from `offset` on.
@@ -186,8 +202,8 @@ pub async fn get_tree_page(call: &mut Call) -> HandlerResult {
     let Some(name) = &query.tag else {
         return reply_page(read_tree_page(call, &scope, &query).await?);
     };
-    if query.number > 0 || query.from.is_some() || query.shallow {
-        Err(create_request_error("give `tag` without `number`, `from` and `shallow`"))?;
+    if query.number > 0 || query.from.is_some() || query.shallow || query.subtree {
+        Err(create_request_error("give `tag` without `number`, `from`, `shallow` and `subtree`"))?;
     }
     let offset = call.open_cursor(query.cursor.as_deref())?.map_or(0, u64::from_le_bytes);
     let tag = find_tag(call, name).await?;
@@ -217,7 +233,7 @@ pub async fn get_tree_files(call: &mut Call) -> HandlerResult {
         limit: paths.len(),
     };
     let (page, viewer) = (call.service.node.compare_trees(query).await?, Viewer::new(call));
-    let files = describe_files(&viewer, page).zip(paths);
+    let files = describe_files(&viewer, None, page).zip(paths);
     let files = files.map(|(file, path)| file.unwrap_or(FileDocument { path, heads: Vec::new() }));
     reply_page(encode_tree_page(&TreePageHeader::default(), &Vec::from_iter(files)))
 }

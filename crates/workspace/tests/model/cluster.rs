@@ -198,6 +198,7 @@ impl Store {
         self.contents.extend(hash.zip(bytes));
         Ok(Version {
             shelf: None,
+            proof: None,
             id: change.get_version_id(index),
             file_id: FileId::default(),
             forced: false,

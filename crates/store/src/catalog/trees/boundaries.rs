@@ -4,7 +4,7 @@
 use std::ops::ControlFlow;
 use std::sync::atomic::Ordering;
 
-use deltastore_model::{ChangeNumber, NumberQuery, NumberedChange, PathSet};
+use deltastore_model::{ChangeNumber, NumberQuery, NumberedChange, PathRange, PathSet};
 
 use super::reader::SCAN_COUNT;
 use crate::catalog::Catalog;
@@ -29,10 +29,10 @@ impl Tables {
         Ok(u64::from_le_bytes(row.digest.0) % interval < entry_count as u64)
     }
 
-    /// Returns whether `paths` have `file_count` files, of any number but without later branches.
-    fn has_file_count(
+    /// Returns whether `ranges` have `file_count` files, of any number but without later branches.
+    pub(super) fn has_file_count(
         &self,
-        paths: &PathSet,
+        ranges: &[PathRange],
         number: ChangeNumber,
         file_count: usize,
     ) -> Result<bool> {
@@ -42,7 +42,7 @@ impl Tables {
                 .next()
                 .map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
         };
-        for range in paths.get_ranges() {
+        for range in ranges {
             if self.scan_files(range, number, &mut count_file)?.is_break() {
                 return Ok(true);
             }
@@ -64,7 +64,7 @@ impl Catalog {
         for (file_count_min, interval) in SHARING_LEVELS {
             if tables.is_shared(&own_row, interval)? {
                 continue;
-            } else if !tables.has_file_count(paths, number, file_count_min)? {
+            } else if !tables.has_file_count(paths.get_ranges(), number, file_count_min)? {
                 break;
             }
             let (state, mut remaining) = (tables.get_depot_state(depot)?, 1..number);

@@ -32,6 +32,8 @@ pub enum FileSelection {
     /// and the first such file of each subdirectory, or all if their spellings may differ.
     /// The lower number is 0.
     Directory(PathSet, Option<ComparisonCursor>),
+    /// Like the first page of `Directory`, but with all files of the subdirectories if it can have them.
+    Subtree(PathSet),
     /// These files in this order, whether they differ or not. The page may end before the last.
     Paths(Vec<FilePath>),
 }
@@ -72,6 +74,8 @@ pub struct ComparisonPage {
     pub next_cursor: Option<ComparisonCursor>,
     /// Those of the higher number, before any file was read.
     pub digests: TreeDigests,
+    /// Whether `FileSelection::Subtree` has selected the files of the subdirectories.
+    pub is_subtree: bool,
 }
 
 struct Comparison<'a> {
@@ -229,6 +233,29 @@ impl Comparison<'_> {
         Ok(None)
     }
 
+    /// Adds every file with content and returns true, or else adds none.
+    fn scan_subtree(&mut self) -> Result<bool> {
+        let (tables, number) = (self.reader.tables, self.rows[1].number);
+        if tables.has_file_count(self.ranges, number, self.limit + 1)? {
+            return Ok(false);
+        }
+        let mut deletions = KnownDeletions::default();
+        for range in self.ranges {
+            let flow = tables.scan_files(range, number, |file| match self.begin_step() {
+                true => {
+                    self.add_live_file(&file, &mut deletions).map(|_| ControlFlow::Continue(()))
+                }
+                false => Ok(ControlFlow::Break(())),
+            })?;
+            if flow.is_break() {
+                self.page = ComparisonPage { digests: self.page.digests, ..Default::default() };
+                (self.byte_count, self.step_count) = (0, 0);
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     fn scan_changes(
         &mut self,
         mut number: ChangeNumber,
@@ -296,6 +323,14 @@ impl Comparison<'_> {
         let cursor = match &query.selection {
             FileSelection::Paths(paths) => return self.compare_paths(paths),
             _ if self.rows[0].number == self.rows[1].number => return Ok(()),
+            FileSelection::Subtree(_) => {
+                self.page.is_subtree = self.scan_subtree()?;
+                if !self.page.is_subtree {
+                    self.page.next_cursor =
+                        self.scan_directory(query.prefix.as_str().len(), String::new())?;
+                }
+                return Ok(());
+            }
             FileSelection::Directory(_, cursor) => {
                 let first_path = match cursor {
                     Some(ComparisonCursor::File { folded_path }) => folded_path.clone(),
@@ -336,9 +371,9 @@ impl Catalog {
             [from.min(to), from.max(to)].map(|number| tables.require_number_row(depot, number));
         let range = PathRange::for_prefix(query.prefix.as_str());
         let ranges = match &query.selection {
-            FileSelection::ChangedWithin(paths, _) | FileSelection::Directory(paths, _) => {
-                paths.intersect_range(&range)
-            }
+            FileSelection::ChangedWithin(paths, _)
+            | FileSelection::Directory(paths, _)
+            | FileSelection::Subtree(paths) => paths.intersect_range(&range),
             _ => vec![range],
         };
         let digests = tables.get_tree_digests(depot, from.max(to))?;
