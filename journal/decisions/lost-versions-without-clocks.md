@@ -15,7 +15,7 @@ Let S be the latest stored version that the workspace has had, and has not seen 
 | any other content | no parent, so it conflicts with every head that has content |
 | deletion | a deletion of S; without S, `sync` names it and writes the head |
 
-A change of only the case stays a rename if the only head is S or a recorded parent of a synced version, or if no stored version has that spelling. A merge has no base if one side is marked `lost_edit_of` and the other is marked too, or has a rename or copy. Without a base, differing modes keep ours and need a decision; before, either side's executable bit won.
+A change of only the case stays a rename if the only head is S or may be an ancestor of the lost version, or if no stored version has that spelling. A merge has no base if one side is marked `lost_edit_of` and the other is marked too, or has a rename or copy. Without a base, differing modes keep ours and need a decision; before, either side's executable bit won.
 
 This removed the setting `LOST_UNDOS` with its second comparison, the sentinel's time, and the comparison of times in merges.
 

@@ -35,7 +35,8 @@ Without a source, a new file at the old path of a rename also looked like an edi
 
 A tester found two more faults. A copy got its source under the folded path, and was saved in lower case. And a killed `unshelve` could not be repeated if it had written one link of a chain or swap of renames,
 because no merge can tell which file such a path has. The repetition now first reverts those paths if they have exactly the shelved contents.
-Of about 380 kill points in 24 random shelves, 5 still end with status 1 and name a file to `revert`. Those were not analysed. In 8 constructed chains and swaps, it happened in the 4 in which a moved file with a newer edit was written first: its content is not the shelved one, so it is not reverted. A test expects that failure. A record of the running merge would close that.
+Of about 380 kill points in 24 random shelves, 5 still end with status 1 and name a file to `revert`. Those were not analysed. In 8 constructed chains and swaps, it happened in the 4 in which a moved file with a newer edit was written first: its content is not the shelved one, so it is not reverted. 
+So `unshelve` now records the values that it is about to give the paths of its chains, and the repetition reverts exactly those. That replaced the comparison with the shelf and the guess whether a chain is complete. Accepting any replaceable merge instead needs no record, but would drop an unsaved `undo`. The 380 kill points were not run again.
 
 ## Measurements
 

@@ -455,6 +455,28 @@ impl Client {
         result
     }
 
+    /// Stores `input` at this site as the content of `version`, whose copies are lost. It creates no version.
+    /// The other sites then repair their copies from it.
+    pub async fn repair_content(
+        &self,
+        version: &VersionReference,
+        input: UploadInput,
+    ) -> Result<()> {
+        let expected_hash = Some(version.content.hash);
+        let upload = Upload { input, base: None, copied_from: None, expected_hash };
+        let entry = SaveEntry {
+            path: version.path.clone(),
+            parents: vec![version.id],
+            attributes: BTreeMap::new(),
+            source: SaveSource::Upload(upload.clone()),
+            origin: None,
+        };
+        let mut planned = run_blocking(move || PlannedUpload::new(0, &entry, &upload)).await?;
+        planned.transfer.storage_key = version.storage_key;
+        let (copies, receipt_file) = (BaseCopies::new(&[]), ReceiptFile::open(None).await);
+        self.stage_uploads(&[planned], &copies, &receipt_file, &Progress::default()).await.map(drop)
+    }
+
     async fn send_change(
         &self,
         commit @ Commit { request, options, .. }: &Commit<'_>,

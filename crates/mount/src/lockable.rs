@@ -21,7 +21,7 @@ pub struct LockableFiles {
     /// Those of the directories that have been examined. It is empty where there is no file.
     examined: Mutex<HashMap<String, Vec<u8>>>,
     /// The results of `fetch_rules`, by the nearest directory that has patterns.
-    rules: Mutex<HashMap<String, Option<Arc<LockableRules>>>>,
+    rules: Mutex<HashMap<String, Arc<LockableRules>>>,
 }
 
 /// Returns the directory of `path` if that is a lockable file.
@@ -74,8 +74,8 @@ impl LockableFiles {
         Ok(Self { inherited, examined: Mutex::default(), rules: Mutex::default() })
     }
 
-    /// Returns the rules for `files`, which are those of `directory`. As in a new workspace, there are
-    /// none if a lockable file is invalid.
+    /// Returns the rules for `files`, which are those of `directory`. As in a new workspace, an
+    /// invalid lockable file has no patterns.
     pub async fn fetch_rules(
         &self,
         client: &Client,
@@ -105,7 +105,7 @@ impl LockableFiles {
             return Ok(None);
         };
         pattern_files.reverse();
-        let parse_files = || LockableRules::parse(&pattern_files).ok().map(Arc::new);
-        Ok(self.rules.lock().entry(key).or_insert_with(parse_files).clone())
+        let parse_files = || Arc::new(LockableRules::parse_valid(&pattern_files));
+        Ok(Some(self.rules.lock().entry(key).or_insert_with(parse_files).clone()))
     }
 }

@@ -21,7 +21,7 @@ use deltastore_client::{
     BaseTrial, Branch, BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery,
     CommitOptions, DepotPosition, DepotState, Download, FileDifference, FinishDownload,
     IncompleteTree, ListedFile, Listing, LocalBase, Lock, MergeGraph, Result, SaveRequest,
-    SavedVersion, Tag, Tree, TreeSelector, Version, VersionReference,
+    SavedVersion, Tag, Tree, TreeSelector, UploadInput, Version, VersionReference,
 };
 use deltastore_model::api::{
     AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
@@ -100,6 +100,7 @@ pub trait Cluster {
     ) -> Result<Vec<FileDifference<Version>>>;
 
     async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool>;
+    async fn repair_content(&self, version: &VersionReference, input: UploadInput) -> Result<()>;
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes>;
     async fn download_files(
         &self,

@@ -7,5 +7,5 @@
   Changing the clone's rule to the first file, or to the first few, was rejected: one misspelled import would rename a directory in every workspace.
 - **Cost.** One lookup for each directory of a change, and one scan for each listed subdirectory; neither was measured. A directory that has ever had two spellings is read whole when its parent is listed, at about 5.5 µs a file unless the page is cached.
   With 100,000 files on tmpfs and a load of 170, mounting and reading one deep file took 0.36, 0.06 and 0.07 s, in that order; the first run was not explained.
-- **Remains.** One invalid lockable file makes a new clone ignore all of them, but a mount only those that apply together with it. `test_invalid_lockable_file_has_the_same_effect_as_in_a_clone` is expected to fail.
+- **Later.** [An invalid lockable file](../workspace/invalid-lockable-file.md) had different effects too.
 - **Test.** `test_lockable_files_and_mixed_spellings_equal_their_clone`

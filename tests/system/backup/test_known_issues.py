@@ -155,22 +155,3 @@ async def test_full_storage_key_refuses_a_content_while_a_node_is_silent():
         cluster.kill_nodes(cluster.nodes[2:])
         (result,) = await stage_contents(client, frames)
     assert "receipt" not in result
-
-
-@expect_failure("the workspace has no record of the stored head, whose successor is lost too")
-async def test_sync_keeps_a_lost_undo_of_a_case_whose_parent_is_lost_too(tmp_path):
-    backup, author, reader = tmp_path / "backup", tmp_path / "author", tmp_path / "reader"
-    async with open_setup() as cluster:
-        admin = cluster.nodes[0].client
-        await admin.save_file("game/name", b"text\n")
-        for workspace in (author, reader):
-            await run_cli(admin, "clone", "game", workspace)
-        for old_name, new_name in (("name", "NAME"), ("NAME", "Name"), ("Name", "name")):
-            await run_cli(admin, "mv", old_name, new_name, cwd=author)
-            await run_cli(admin, "save", "-m", "rename", cwd=author)
-            if new_name == "NAME":
-                await run_cli(admin, "backup", "create", backup)
-        await run_cli(admin, "sync", cwd=reader)
-        await restore_in_place(cluster, backup)
-        await run_cli(admin, "sync", cwd=reader, expected_status=3)
-    assert [path.name for path in reader.glob("[!.]*")] == ["name"]

@@ -291,6 +291,32 @@ async def test_sync_keeps_a_lost_undo_of_a_skipped_case_or_mode(tmp_path, attrib
         assert not (tmp_path / "later/a").stat().st_mode & 0o100
 
 
+@pytest.mark.parametrize("has_earlier_version", [True, False])
+async def test_sync_keeps_a_lost_undo_of_a_case_whose_parent_is_lost_too(
+    tmp_path, has_earlier_version
+):
+    backup, author, reader = tmp_path / "backup", tmp_path / "author", tmp_path / "reader"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/name", b"text\n")
+        await run_cli(admin, "clone", "game", author)
+        if has_earlier_version:
+            await run_cli(admin, "clone", "game", reader)
+        for old_name, new_name in (("name", "NAME"), ("NAME", "Name"), ("Name", "name")):
+            await run_cli(admin, "mv", old_name, new_name, cwd=author)
+            await run_cli(admin, "save", "-m", "rename", cwd=author)
+            if new_name == "NAME":
+                await run_cli(admin, "backup", "create", backup)
+        if not has_earlier_version:
+            await run_cli(admin, "clone", "game", reader)
+        await run_cli(admin, "sync", cwd=reader)
+        await restore_in_place(cluster, backup)
+        await run_cli(admin, "sync", cwd=reader, expected_status=3)
+        assert [path.name for path in reader.glob("[!.]*")] == ["name"]
+        await run_cli(admin, "save", "-m", "again", cwd=reader)
+        assert [head["path"] for head in await admin.get_heads("game/name")] == ["game/name"]
+
+
 @pytest.mark.parametrize("attribute", ["case", "mode"])
 async def test_lost_undo_overrides_no_later_case_or_mode(tmp_path, attribute):
     backup, workspace = tmp_path / "backup", tmp_path / "workspace"

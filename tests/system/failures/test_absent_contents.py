@@ -125,11 +125,32 @@ async def test_sync_keeps_the_last_copy_of_a_lost_content(tmp_path, options):
         await run_cli(admin, "clone", "game", tmp_path)
         await lose_only_content(cluster)
         await admin.save_file("game/lost", b"successor", [version])
-        report = await run_cli(admin, "save", "-m", "Repair", "lost", cwd=tmp_path)
-        assert "it is outdated" in str(report) and not report["files"]
         report = await run_cli(admin, "sync", *options, cwd=tmp_path)
         (copy,) = list_copies(tmp_path / ".deltastore" / "removed")
         assert copy.name == "lost" and "may be the last copy" in str(report)
+
+
+@pytest.mark.parametrize("size", [7, 5 * MIB])
+async def test_save_repairs_a_lost_content_that_is_no_head_without_a_new_version(tmp_path, size):
+    async with open_dev(sites=2) as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/lost", Random(1).randbytes(size))
+        await run_cli(admin, "clone", "game", tmp_path)
+        await lose_only_content(cluster)
+        successor = await admin.save_file("game/lost", b"successor", [version])
+        refusal = await run_cli(admin, "rm", "lost", cwd=tmp_path, expected_status=1)
+        assert "save -m TEXT lost" in refusal["message"]
+        report = await run_cli(admin, "save", "-m", "Repair", "lost", cwd=tmp_path)
+        assert "is repaired" in str(report) and not report["files"]
+        assert [head["id"] for head in await admin.get_heads("game/lost")] == [successor["id"]]
+
+        # A restart ends every receipt.
+        cluster.kill_nodes(cluster.nodes)
+        cluster.restart_nodes(cluster.nodes)
+        await cluster.wait_until_ready()
+        await cluster.nodes[1].client.check_version(version)
+        await run_cli(admin, "sync", cwd=tmp_path)
+        assert not (tmp_path / ".deltastore" / "removed").exists()
 
 
 async def test_every_node_reports_a_loss_in_its_polls():

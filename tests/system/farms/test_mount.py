@@ -158,12 +158,14 @@ async def test_large_tree_from_shared_subtrees_equals_its_clone(cluster, tmp_pat
             assert describe_tree(root) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mount reads only the ancestors")
 async def test_invalid_lockable_file_has_the_same_effect_as_in_a_clone(cluster, tmp_path):
     admin, root = cluster.nodes[0].client, tmp_path / "mount"
     files = {".deltastorelockable": b"*.psd\n", "a.psd": b"1", "b/.deltastorelockable": b"\xff\n"}
+    files |= {"b/a.psd": b"2", "b/a.txt": b"3"}
     await save_change(admin, {f"invalid/{name}": content for name, content in files.items()})
     expected = await clone_tree(admin, "invalid", tmp_path / "clone")
+    read_only = [name for name in files if not (tmp_path / "clone" / name).stat().st_mode & 0o200]
+    assert read_only == ["a.psd", "b/a.psd"]
     async with open_mount(admin, "invalid", root):
         assert describe_tree(root) == expected
 

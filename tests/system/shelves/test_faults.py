@@ -84,24 +84,25 @@ async def test_killed_and_repeated_shelve_makes_one_shelf(tmp_path, monkeypatch)
         assert await list_shelf_names(ann.client) == names[::-1]
 
 
-UNRECORDED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="unshelve keeps no state")
-
-
-@pytest.mark.parametrize("is_reverted", [True, pytest.param(False, marks=UNRECORDED)])
-async def test_killed_unshelve_of_a_swap_with_a_newer_edit_can_be_repeated(tmp_path, is_reverted):
+@pytest.mark.parametrize("is_reverted", [True, False])
+@pytest.mark.parametrize("shelved_text", [TEXT, b"shelved\n" + TEXT], ids=["moved", "edited"])
+async def test_killed_unshelve_of_a_swap_with_a_newer_edit_can_be_repeated(
+    tmp_path, is_reverted, shelved_text
+):
     async with open_dev() as cluster:
         ann = await join_project(cluster.nodes[0], tmp_path, "ann")
         await ann.save_files({"sub/a": b"other", "b": TEXT})
         bob = await join_project(cluster.nodes[0], tmp_path, "bob")
         for old_path, new_path in (("sub/a", "c"), ("b", "sub/a"), ("c", "b")):
             await ann.run_command("mv", old_path, new_path)
+        ann.write_files({"sub/a": shelved_text})
         name = await ann.shelve_files()
         await bob.save_files({"b": TEXT + b"edit"})
         await run_until_killed(bob.client, bob.root, ".", "renameat2", "unshelve", name)
         if is_reverted:
             await bob.run_command("revert", ".")
         await bob.run_command("unshelve", name)
-        assert bob.read_files() == {"sub/a": TEXT + b"edit", "b": b"other"}
+        assert bob.read_files() == {"sub/a": shelved_text + b"edit", "b": b"other"}
 
 
 async def test_restore_keeps_shelves_their_names_and_their_deletions(tmp_path):

@@ -141,8 +141,17 @@ pub async fn merge_into_workspace(
     files: Vec<FileSides>,
     options: MergeOptions,
 ) -> Result<MergeOutcome> {
-    let MergePlan { plan, added_paths, unmergeable, affected, .. } =
-        plan_merge(workspace, depot, constraints, files, options).await?;
+    let plan = plan_merge(workspace, depot, constraints, files, options).await?;
+    apply_merge(workspace, depot, constraints, plan).await
+}
+
+/// The part of `merge_into_workspace` after `plan_merge`.
+pub async fn apply_merge(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    constraints: &Constraints,
+    MergePlan { plan, added_paths, unmergeable, affected, .. }: MergePlan,
+) -> Result<MergeOutcome> {
     check_affected_files(constraints, &affected)?;
     if !unmergeable.is_empty() {
         return Ok(MergeOutcome { unmergeable, ..MergeOutcome::default() });

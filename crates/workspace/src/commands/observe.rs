@@ -201,33 +201,34 @@ pub fn select_related_paths(
     Ok(select_renames(&selection.add_keys(meta_keys), renames))
 }
 
-/// Returns the lockable files that apply to the workspace, a directory's before those below it.
-pub fn list_pattern_files(workspace: &Workspace) -> Result<Vec<PatternFile>> {
+/// Returns the `PatternFile::prefix` of each lockable file that applies to the workspace, with the result of
+/// reading it. A directory precedes those below it.
+pub fn read_lockable_files(workspace: &Workspace) -> Result<Vec<(String, Result<Vec<u8>>)>> {
     let (state, mut locator) = (&workspace.state, Locator::new(&*workspace.files));
-    let mut files = load_inherited_files(workspace)?.lockable_files;
+    let inherited = load_inherited_files(workspace)?.lockable_files.into_iter();
+    let mut files = Vec::from_iter(inherited.map(|file| (file.prefix, Ok(file.content))));
     for key in state.list_lockable_keys()? {
         if let Some(directory) = key.strip_suffix(LOCKABLE_FILE)
-            && let Some(location) = locator.find_file(&key)?
+            && let Some(location) = locator.find_file(&key).transpose()
         {
-            let content = workspace.files.read_file(&location, PATTERN_FILE_BYTES_MAX)?;
-            files.push(PatternFile {
-                prefix: fold_path(workspace.prefix.as_str()) + directory,
-                content,
-            });
+            let content = location
+                .and_then(|location| workspace.files.read_file(&location, PATTERN_FILE_BYTES_MAX));
+            files.push((fold_path(workspace.prefix.as_str()) + directory, content));
         }
     }
-    files.sort();
+    files.sort_by(|left, right| left.0.cmp(&right.0));
     Ok(files)
 }
 
 pub fn load_constraints(workspace: &Workspace) -> Result<Constraints> {
-    let state = &workspace.state;
+    let (state, files) = (&workspace.state, read_lockable_files(workspace)?.into_iter());
+    let files = files.map(|(prefix, content)| Ok(PatternFile { prefix, content: content? }));
     Ok(Constraints {
         prefix: workspace.prefix.clone(),
         included: state.get_included()?,
         pins: state.get_pins()?,
         locks: state.get_locks()?,
-        rules: LockableRules::parse(&list_pattern_files(workspace)?)?,
+        rules: LockableRules::parse(&files.collect::<Result<Vec<_>>>()?)?,
     })
 }
 

@@ -3,27 +3,27 @@
 //! The base is the shelf's parents. A working file keeps its own parent, and no state refers to the
 //! shelf, so the result is ordinary unsaved work.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use deltastore_client::{Error, Result, Shelf, ShelvedFile, Version};
 use deltastore_model::{Origin, fold_path};
 
 use crate::commands::executor::commit_files;
 use crate::commands::lost_versions::check_history;
-use crate::commands::merge::{MergeOutcome, merge_into_workspace};
+use crate::commands::merge::{MergeOutcome, apply_merge, check_affected_files, plan_merge};
 use crate::commands::observe::{expand_selection, load_constraints, observe_files, observe_keys};
 use crate::commands::pick::locate_files;
 use crate::commands::restore::revert_files;
 use crate::commands::save::submit::record_stored_save;
-use crate::plan::WorkingFile;
 use crate::plan::merge::sides::{FileSides, SavedFile, pair_files};
 use crate::plan::merge::{MergeOptions, PickPolicy};
-use crate::plan::spelling::{get_name, has_same_case};
+use crate::plan::{Plan, WorkingFile};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::report::{DifferenceKind, SyncReport, UnshelveReport};
 use crate::selection::Selection;
 use crate::state::file::{Base, FileState, FileValue, Relation, Source};
+use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -88,42 +88,53 @@ fn record_sources(workspace: &mut Workspace, files: &[&ShelvedFile]) -> Result<(
     if states.is_empty() { Ok(()) } else { commit_files(workspace, states) }
 }
 
-/// Reverts the chains and swaps of renames that an interrupted run has applied in part, since no merge
-/// can tell which file such a path has. It drops only contents that the shelf has.
+/// Returns the keys of the chains and swaps of renames among `sides`, whose working files are located.
+fn list_chain_keys(sides: &[FileSides]) -> HashSet<String> {
+    fn list_keys(FileSides { ours, theirs, .. }: &FileSides) -> [Option<&str>; 2] {
+        [ours.as_ref().map(|ours| &*ours.key), theirs.as_ref().map(SavedFile::get_key)]
+    }
+    let moving = sides.iter().filter(|file| file.is_renamed() || file.base.is_none());
+    let moves = Vec::from_iter(moving.map(list_keys).filter(|[old, new]| old != new));
+    let [old_keys, new_keys] =
+        [0, 1].map(|index| HashSet::<_>::from_iter(moves.iter().filter_map(|keys| keys[index])));
+    let is_reused = |key: &&str| old_keys.contains(key) && new_keys.contains(key);
+    let chained = moves.iter().filter(|keys| keys.iter().flatten().any(is_reused));
+    chained.flatten().flatten().map(|key| key.to_string()).collect()
+}
+
+/// Records the values that `plan` gives the paths `chain_keys`.
+fn record_chains(
+    workspace: &mut Workspace,
+    name: &str,
+    chain_keys: &HashSet<String>,
+    plan: &Plan,
+) -> Result<()> {
+    let writes = plan.writes.iter().filter(|write| chain_keys.contains(&write.key));
+    let values = BTreeMap::from_iter(writes.map(|write| (write.key.clone(), write.value)));
+    let mut update = Update::default();
+    if !values.is_empty() {
+        update.put_setting(setting::PENDING_UNSHELVE, &(name.into(), values));
+    }
+    workspace.state.commit_update(update)
+}
+
+/// Reverts the chains and swaps of renames that an interrupted run for the shelf `name` has written, since no
+/// merge can tell which file such a path has. It drops only the values that this run has recorded.
 async fn revert_partial_chains(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
-    sides: &[FileSides],
+    name: &str,
 ) -> Result<()> {
-    let moving =
-        Vec::from_iter(sides.iter().filter(|file| file.is_renamed() || file.base.is_none()));
-    let old_keys =
-        HashSet::<_>::from_iter(moving.iter().flat_map(|f| &f.base).map(SavedFile::get_key));
-    let arrivals = moving.iter().flat_map(|file| &file.theirs);
-    let arrivals = HashMap::<_, _>::from_iter(arrivals.map(|new| (new.get_key(), new)));
-    let mut keys = BTreeSet::new();
-    for FileSides { base, theirs, .. } in moving {
-        let own_keys = base.iter().chain(theirs).map(SavedFile::get_key);
-        if own_keys.clone().any(|key| old_keys.contains(key) && arrivals.contains_key(key)) {
-            keys.extend(own_keys);
-        }
-    }
-    let mut files = observe_keys(workspace, keys.iter().copied())?;
-    let is_applied = |working: &WorkingFile| {
-        working.get_value() == arrivals.get(&*working.key).map(|new| new.value)
-    };
-    let has_new_name = |WorkingFile { key, local, .. }: &WorkingFile| {
-        let pair = local.as_ref().zip(arrivals.get(&**key));
-        pair.is_none_or(|(local, new)| {
-            has_same_case(get_name(&local.location), get_name(new.path.as_str()))
-        })
-    };
-    let is_complete = files.iter().all(|working| is_applied(working) && has_new_name(working));
+    let (pending_name, values) = workspace.state.get_or_default(setting::PENDING_UNSHELVE)?;
+    let mut files = observe_keys(workspace, values.keys().map(String::as_str))?;
     files.retain(WorkingFile::has_unsaved_work);
-    if is_complete || files.is_empty() || !files.iter().all(is_applied) {
+    if pending_name != name
+        || files.is_empty()
+        || files.iter().any(|working| working.get_value() != values[&working.key])
+    {
         return Ok(());
     }
-    let chains = Selection::from_iter(keys.into_iter().map(String::from));
+    let chains = Selection::from_iter(values.into_keys());
     // `revert` would also select the files below a path, and the other path of any rename.
     for WorkingFile { key, .. } in &files {
         if !workspace.state.list_keys(&format!("{key}/"))?.is_empty() {
@@ -147,7 +158,7 @@ async fn merge_shelf(
 ) -> Result<UnshelveReport> {
     depot.cluster.keep_signatures();
     let mut sides = pair_sides(&workspace.prefix, files, selection);
-    revert_partial_chains(workspace, depot, &sides).await?;
+    revert_partial_chains(workspace, depot, &shelf.summary.name).await?;
     let mut constraints = load_constraints(workspace)?;
     if skips_locks {
         constraints.pins = Default::default();
@@ -157,10 +168,20 @@ async fn merge_shelf(
     let start_ids = Some(&start_ids).filter(|_| !skips_locks);
     locate_files(workspace, [depot, depot], &constraints, &mut sides, start_ids).await?;
     let options = MergeOptions { policy, skips_locks, ..MergeOptions::default() };
+    let chain_keys = list_chain_keys(&sides);
+    let plan = plan_merge(workspace, depot, &constraints, sides, options).await?;
+    // A refused plan writes nothing, so its values may be the user's work.
+    check_affected_files(&constraints, &plan.affected)?;
+    record_chains(workspace, &shelf.summary.name, &chain_keys, &plan.plan)?;
     let MergeOutcome { conflicts, unmergeable, edit } =
-        merge_into_workspace(workspace, depot, &constraints, sides, options).await?;
+        apply_merge(workspace, depot, &constraints, plan).await?;
     if unmergeable.is_empty() {
         record_sources(workspace, files)?;
+    }
+    if edit.failures.is_empty() && !chain_keys.is_empty() {
+        let mut update = Update::default();
+        update.remove_setting(setting::PENDING_UNSHELVE);
+        workspace.state.commit_update(update)?;
     }
     let (has_other_files, shelf) = (shelf.has_other_files, shelf.summary.clone());
     Ok(UnshelveReport { shelf, has_other_files, conflicts, unmergeable, edit })

@@ -32,6 +32,14 @@ impl LockableRules {
         files.iter().map(parse_file).collect::<Result<_>>().map(Self)
     }
 
+    /// Like `parse`, where an invalid file has no patterns.
+    pub fn parse_valid(files: &[PatternFile]) -> Self {
+        let parse_file = |PatternFile { prefix, content }: &PatternFile| {
+            Some((prefix.clone(), IgnoreRules::parse(content, prefix, None).ok()?))
+        };
+        Self(files.iter().filter_map(parse_file).collect())
+    }
+
     pub(crate) fn is_lockable(&self, prefix: &Prefix, key: &str) -> bool {
         !self.0.is_empty()
             && !is_marker(key)

@@ -43,6 +43,9 @@ pub fn create_lost_state(
     log: &[Version],
 ) -> Result<FileState> {
     let is_concurrent = |base: &Base| file.shown_heads.iter().any(|head| head.base.id == base.id);
+    // The parents of a lost version that the workspace has skipped are unknown, and can be any version.
+    let is_lost = |id| log.iter().all(|version| version.id != id);
+    let has_unknown_ancestors = stored.is_none() || file.list_skipped_parents().any(is_lost);
     let stored = stored.filter(|base| !is_concurrent(base));
     let parent_ids = HashSet::<_>::from_iter(log.iter().flat_map(|version| &version.parents));
     let heads = Vec::from_iter(log.iter().filter(|version| !parent_ids.contains(&version.id)));
@@ -63,8 +66,10 @@ pub fn create_lost_state(
         // A change of case is unsaved work only as a rename. Another head may have decided against it.
         let get_path = |version: &'_ Version| prefix.get_relative_path(&version.path).to_owned();
         let has_other_case = |version: &Version| !has_same_case(&get_path(version), &file.path);
-        let is_ancestor = stored_head.is_some() || file.has_skipped_parent(head.id);
-        if has_other_case(head) && (is_ancestor || log.iter().all(has_other_case)) {
+        let may_be_ancestor = stored_head.is_some()
+            || has_unknown_ancestors
+            || file.list_skipped_parents().any(|id| id == head.id);
+        if has_other_case(head) && (may_be_ancestor || log.iter().all(has_other_case)) {
             let base = Some(Base::from_version(head));
             return Ok(FileState {
                 base,

@@ -10,7 +10,7 @@ use deltastore_client::{
     Client, CommitOptions, DeltaCache, DepotPosition, DepotState, Download, FileDifference,
     FinishDownload, IncompleteTree, ListOptions, ListedFile, Listing, LocalBase, Lock, MergeGraph,
     Method, Progress, Result, Revision, SaveRequest, SaveSource, SavedVersion, Tag, Tree,
-    TreeSelector, Version, VersionReference,
+    TreeSelector, UploadInput, Version, VersionReference,
 };
 use deltastore_delta::FileSource;
 use deltastore_model::api::{
@@ -174,6 +174,10 @@ impl Cluster for Connection<'_> {
 
     async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool> {
         self.client.is_content_lost(path, id).await
+    }
+
+    async fn repair_content(&self, version: &VersionReference, input: UploadInput) -> Result<()> {
+        self.client.repair_content(version, input).await
     }
 
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes> {

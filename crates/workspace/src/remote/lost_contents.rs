@@ -53,16 +53,12 @@ impl Depot<'_> {
         if !self.is_content_lost(&version.path, version.id).await? {
             return Ok(());
         }
-        let remedy = match file.source.is_some() || self.is_head_content_lost(version).await? {
-            true => format!(
-                "store it first with `deltastore save -m TEXT {}`",
-                quote_argument(&file.path)
-            ),
-            false => "it is outdated, so run a plain `deltastore sync` first".into(),
-        };
         Err(Error::Workspace(format!(
-            "no site has the content of version={}, so path={:?} may be its last copy; {remedy}",
-            version.id, file.path
+            "no site has the content of version={}, so path={:?} may be its last copy; store it \
+             first with `deltastore save -m TEXT {}`",
+            version.id,
+            file.path,
+            quote_argument(&file.path)
         )))
     }
 }

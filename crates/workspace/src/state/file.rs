@@ -268,9 +268,9 @@ impl FileState {
         bases.filter(|base| base.storage_key != SKIPPED_PARENT_KEY)
     }
 
-    pub fn has_skipped_parent(&self, id: VersionId) -> bool {
-        let skipped = Base { id, storage_key: SKIPPED_PARENT_KEY, ..Base::default() };
-        self.earlier_bases.iter().any(|earlier| earlier.base == skipped)
+    pub fn list_skipped_parents(&self) -> impl Iterator<Item = VersionId> {
+        let bases = self.earlier_bases.iter().map(|earlier| earlier.base);
+        bases.filter(|base| base.storage_key == SKIPPED_PARENT_KEY).map(|base| base.id)
     }
 
     pub fn list_loaded_bases(&self) -> impl Iterator<Item = Base> {

@@ -98,6 +98,10 @@ pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
 /// The prefix of a `switch` that may have given files versions of that branch.
 pub const PENDING_SWITCH: Setting<String> = Setting::new("\0pending_switch");
 pub const PENDING_TRANSFER: Setting<PendingTransfer> = Setting::new("\0pending_transfer");
+/// The shelf of an `unshelve` that may have applied a chain of renames in part, and by key, the values that
+/// it gives the paths of its chains.
+pub const PENDING_UNSHELVE: Setting<(String, BTreeMap<String, Option<FileValue>>)> =
+    Setting::new("\0pending_unshelve");
 pub const PENDING_WRITES: Setting<PendingWrites> = Setting::new("\0pending_writes");
 
 /// The names on disk that differ from a version's although the user did not rename them, by key.

@@ -619,6 +619,10 @@ impl Cluster for MemoryCluster<'_> {
         unreachable!("the model restores no damaged backup")
     }
 
+    async fn repair_content(&self, _: &VersionReference, _: UploadInput) -> Result<()> {
+        unreachable!("the model restores no damaged backup")
+    }
+
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes> {
         let store = self.store.borrow();
         assert_eq!(

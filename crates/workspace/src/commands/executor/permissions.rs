@@ -6,12 +6,13 @@ use std::collections::BTreeSet;
 use deltastore_client::{FileStat, Result};
 use deltastore_model::fold_path;
 
-use crate::commands::observe::{list_pattern_files, observe_each};
+use crate::commands::observe::{observe_each, read_lockable_files};
 use crate::plan::WorkingFile;
 use crate::plan::constraints::LockableRules;
 use crate::state::file::{FileMode, FileState};
 use crate::state::setting::PatternFile;
 use crate::state::{Update, setting};
+use crate::working_copy::ignore::check_patterns;
 use crate::workspace::Workspace;
 
 /// Makes each lockable file of `keys` read-only, unless it is locked, open or unsaved. After a change
@@ -31,14 +32,14 @@ pub fn update_moved_permissions<'a>(
 ) -> Result<()> {
     let Workspace { prefix, state, .. } = &*workspace;
     let applied = state.get_or_default(setting::APPLIED_PATTERNS)?;
-    // While a pattern file is unreadable or invalid, the last valid patterns apply.
-    let current = list_pattern_files(workspace).ok();
-    let current = current.filter(|files| *files == applied || LockableRules::parse(files).is_ok());
-    let current = current.unwrap_or_else(|| applied.clone());
-    let [Ok(old_rules), Ok(rules)] = [&applied, &current].map(|files| LockableRules::parse(files))
-    else {
-        return Ok(());
+    // While a pattern file is unreadable or invalid, its last valid patterns apply.
+    let select_patterns = |(prefix, content): (String, Result<Vec<u8>>)| match content {
+        Ok(content) if check_patterns(&content).is_ok() => Some(PatternFile { prefix, content }),
+        _ => applied.iter().find(|file| file.prefix == prefix).cloned(),
     };
+    let current =
+        Vec::from_iter(read_lockable_files(workspace)?.into_iter().filter_map(select_patterns));
+    let [old_rules, rules] = [&applied, &current].map(|files| LockableRules::parse_valid(files));
     let is_affected =
         |key: &&str| rules.is_lockable(prefix, key) || old_rules.is_lockable(prefix, key);
     let (mut update, locks) = (Update::default(), state.get_locks()?);

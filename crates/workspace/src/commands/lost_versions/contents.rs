@@ -3,6 +3,7 @@
 use deltastore_client::Result;
 
 use crate::commands::executor::commit_files;
+use crate::commands::observe::observe_keys;
 use crate::remote::depot::Depot;
 use crate::remote::map_concurrently;
 use crate::selection::Selection;
@@ -35,7 +36,7 @@ pub async fn mark_lost_contents(
 
 /// Like `mark_lost_contents`, for the files at or below the paths that the user gave, if a poll of this
 /// command has reported losses. A whole workspace would take too many requests. Returns whether it marked any.
-/// Otherwise it adds to `warnings` the lost versions that are no heads, which no save repairs.
+/// Otherwise it repairs the lost contents of versions that are no heads, and adds a line for each to `warnings`.
 pub async fn mark_named_contents(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -49,7 +50,36 @@ pub async fn mark_named_contents(
     if !mark_lost_contents(workspace, depot, files.clone()).await?.is_empty() {
         return Ok(true);
     }
-    let checks = map_concurrently(&files, async |(_, file)| Ok(depot.check_content(file).await));
-    warnings.extend(checks.await?.into_iter().filter_map(|check| Some(check.err()?.to_string())));
+    let repair_file = async |(key, file): (String, FileState)| {
+        let result = repair_content(workspace, depot, &key, &file).await;
+        Ok(result.unwrap_or_else(|error| Some(error.to_string())))
+    };
+    warnings.extend(map_concurrently(files, repair_file).await?.into_iter().flatten());
     Ok(false)
+}
+
+/// Uploads the working file `key` if it has the lost content of its parent. A new version would compete with
+/// the successors of that parent. Returns a line for the user.
+async fn repair_content(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    key: &str,
+    file: &FileState,
+) -> Result<Option<String>> {
+    let Some(version) = depot.prefix.create_reference(&file.path, file.base)? else {
+        return Ok(None);
+    };
+    let local = observe_keys(workspace, [key])?.remove(0).local;
+    let Some(local) = local.filter(|local| local.value.content == version.content) else {
+        return Ok(None);
+    };
+    if !depot.is_content_lost(&version.path, version.id).await? {
+        return Ok(None);
+    }
+    let input = workspace.files.create_upload_input(&local.location)?;
+    depot.cluster.repair_content(&version, input).await?;
+    Ok(Some(format!(
+        "the lost content of version={} of path={:?} is repaired",
+        version.id, file.path
+    )))
 }

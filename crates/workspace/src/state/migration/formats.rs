@@ -120,7 +120,7 @@ impl From<FileStateV4> for FileState {
         };
         let convert_earlier =
             |(base, may_be_loaded): (BaseV4, _)| EarlierBase { base: base.into(), may_be_loaded };
-        Self {
+        let mut converted = Self {
             stat: file.stat,
             path: file.path,
             base: file.base.map(Into::into),
@@ -133,7 +133,12 @@ impl From<FileStateV4> for FileState {
             earlier_bases: file.earlier_bases.into_iter().map(convert_earlier).collect(),
             conflict: Default::default(),
             is_saved_here: false,
+        };
+        // This format has no skipped parents, so an id that no version has stands for them.
+        if !converted.earlier_bases.is_empty() {
+            converted.record_skipped_parents(&[VersionId::default()]);
         }
+        converted
     }
 }
 
