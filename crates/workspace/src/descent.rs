@@ -5,16 +5,23 @@
 //! the newer one *keeps* runs that only it has. `journal/decisions/stale-editor-buffers.md` has the
 //! measurements.
 
+#[path = "descent/chunks.rs"]
+mod chunks;
+#[path = "descent/hashes.rs"]
+mod hashes;
 #[path = "descent/lines.rs"]
 mod lines;
-#[path = "descent/shingles.rs"]
-mod shingles;
+#[path = "descent/runs.rs"]
+mod runs;
+#[path = "descent/zstandard.rs"]
+mod zstandard;
 
 use std::io;
 
+use self::chunks::{ChunkCounts, count_chunks};
+pub use self::chunks::{ChunkedFile, Parameters};
 use self::lines::count_line_pairs;
-use self::shingles::{ChunkCounts, Run, count_chunks, find_runs};
-pub use self::shingles::{ChunkedFile, Parameters};
+use self::runs::{Run, find_runs};
 
 /// The bits of `Run::files`.
 const OLDER: u8 = 1;

@@ -6,7 +6,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use deltastore_model::{Content, ContentHash};
-use deltastore_system::{remove_oldest_files, run_blocking};
+use deltastore_system::remove_oldest_files;
 
 use crate::working_copy::disk::inspect::hash_file;
 
@@ -60,19 +60,16 @@ impl WorkspaceCache {
         let _ = fs::remove_file(self.get_written_path(content.hash));
     }
 
-    /// Returns the result of `keep_written_text` or of `reserve_file`, if it is intact.
-    pub async fn find_written_file(&self, content: Content) -> Option<PathBuf> {
-        find_intact_file(self.get_written_path(content.hash), content).await
+    /// Returns the unchecked result of `keep_written_text` or of `reserve_file`.
+    pub fn find_written_file(&self, content: Content) -> Option<PathBuf> {
+        Some(self.get_written_path(content.hash)).filter(|path| path.is_file())
     }
 }
 
-/// Returns `path` if it has `content`.
-pub async fn find_intact_file(path: PathBuf, content: Content) -> Option<PathBuf> {
-    let verify = move || {
-        let input = File::open(&path).ok()?;
-        let is_intact = input.metadata().ok()?.len() == content.size
-            && hash_file(&input, content.size).ok()? == content.hash;
-        is_intact.then_some(path)
-    };
-    run_blocking(verify).await
+/// Returns whether the file `path` has `content`.
+pub fn has_content(path: &Path, content: Content) -> bool {
+    File::open(path).is_ok_and(|input| {
+        input.metadata().is_ok_and(|metadata| metadata.len() == content.size)
+            && hash_file(&input, content.size).is_ok_and(|hash| hash == content.hash)
+    })
 }

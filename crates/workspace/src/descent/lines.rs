@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::shingles::ChunkCounts;
+use super::chunks::ChunkCounts;
 
 /// Returns the hash of each pair of adjacent lines, without the white space at their ends, which editors
 /// convert.

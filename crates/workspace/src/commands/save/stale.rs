@@ -10,10 +10,9 @@ use std::sync::Arc;
 use std::{fs, io};
 
 use deltastore_client::{Download, Error, LocalBase, Result, VersionReference, ignore_error};
-use deltastore_model::{ErrorCode, VersionId, fold_path};
+use deltastore_model::{Content, ErrorCode, VersionId, fold_path};
 use deltastore_scheduler::Phase;
 use deltastore_system::run_blocking;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 
@@ -30,7 +29,7 @@ use crate::state::replacements::Replacement;
 use crate::state::{Update, setting};
 use crate::working_copy::LocalFile;
 use crate::workspace::Workspace;
-use crate::workspace_cache::find_intact_file;
+use crate::workspace_cache::has_content;
 
 /// Bounds the memory of the comparisons, and the disk space of the downloaded versions.
 const CONCURRENT_FILE_COUNT: usize = 4;
@@ -158,20 +157,14 @@ async fn find_named_version(
     Ok((current_content != Some(value.content)).then_some((path, base)))
 }
 
-/// Returns a checked file with the content of each of `versions`: that of a cache, or a download in
+/// Returns a file with the content of each of `versions`: the unchecked one in `paths`, or else a download in
 /// `directory`. A version that the cluster will never serve has none, and gives no evidence.
-async fn locate_versions(
-    workspace: &Workspace,
+async fn download_missing_versions(
     depot: &Depot<'_>,
-    versions: Vec<VersionReference>,
+    versions: &[VersionReference],
+    mut paths: Vec<Option<PathBuf>>,
     directory: &Path,
 ) -> Result<Vec<Option<PathBuf>>> {
-    let find_cached =
-        async |version: &VersionReference| match depot.cluster.find_cached_base(version) {
-            Some(base) => find_intact_file(base.file, version.content).await,
-            None => workspace.cache.find_written_file(version.content).await,
-        };
-    let mut paths = join_all(versions.iter().map(find_cached)).await;
     for (index, version) in versions.iter().enumerate() {
         if paths[index].is_some() {
             continue;
@@ -206,7 +199,7 @@ struct ComparedFiles<T> {
     size: u64,
 }
 
-impl<T: Sync> ComparedFiles<T> {
+impl<T: Clone + Sync> ComparedFiles<T> {
     /// Returns the edited, the older and the newer files.
     fn read_files(
         &self,
@@ -230,13 +223,13 @@ impl<T: Sync> ComparedFiles<T> {
         Ok((edited, older, newer))
     }
 
-    fn find_loaded_version(self, directory: &Path) -> io::Result<Option<T>> {
+    fn find_loaded_version(&self, directory: &Path) -> io::Result<Option<T>> {
         let parameters = Parameters::choose(&self.edited, self.size)?;
         if let Some(raw) = parameters.find_raw().filter(|_| !self.is_unread) {
             let (edited, older, newer) = self.read_files(raw, directory)?;
             let is_succeeded =
                 |older| newer.iter().any(|newer| keeps_raw_change(&edited, older, newer));
-            if older.iter().all(is_succeeded) {
+            if older.par_iter().all(is_succeeded) {
                 return Ok(None);
             }
         }
@@ -247,31 +240,57 @@ impl<T: Sync> ComparedFiles<T> {
             // No buffer from before the command has the edits that were saved after it.
             return Ok(None);
         }
-        let older = older.into_iter().zip(self.older.into_iter().map(|(_, version)| version));
-        choose_older_version(&edited, older.collect(), &newer, self.is_unread)
+        let index = choose_older_version(&edited, &older, &newer, self.is_unread);
+        // Freeing decoded files takes about as long as comparing them.
+        rayon::spawn(move || drop((edited, older, newer)));
+        Ok(index?.map(|index| self.older[index].1.clone()))
     }
 }
 
-/// Returns the oldest of `older` whose own bytes `edited` has, if it lacks the changes from one of them to
-/// all of `newer`. `is_unread` tells that no program has read the newer content.
-fn choose_older_version<T>(
+/// Returns the index of the oldest of `older` whose own bytes `edited` has, if it lacks the changes from one of
+/// them to all of `newer`. `is_unread` tells that no program has read the newer content.
+fn choose_older_version(
     edited: &ChunkedFile,
-    older: Vec<(ChunkedFile, T)>,
+    older: &[ChunkedFile],
     newer: &[ChunkedFile],
     is_unread: bool,
-) -> io::Result<Option<T>> {
-    let (mut is_stale, mut closest) = (false, None::<(ChunkedFile, T)>);
-    for (file, version) in older {
-        let comparisons = newer.iter().map(|newer| compare_files(edited, &file, newer));
-        let comparisons = comparisons.collect::<io::Result<Vec<_>>>()?;
-        is_stale |= comparisons.iter().all(|c| c.is_reversal || (is_unread && c.may_be_reversal));
-        // A merge from too old a parent drops no edit, unlike one from too new a parent.
-        let comparison = closest.as_ref().map(|(newer, _)| compare_files(edited, &file, newer));
-        if comparison.transpose()?.is_none_or(|c| c.is_reversal || c.restores_any) {
-            closest = Some((file, version));
+) -> io::Result<Option<usize>> {
+    let lacks_all_changes = |older| {
+        for newer in newer {
+            let comparison = compare_files(edited, older, newer)?;
+            if !(comparison.is_reversal || (is_unread && comparison.may_be_reversal)) {
+                return Ok(false);
+            }
         }
+        Ok(true)
+    };
+    if !older.par_iter().map(lacks_all_changes).collect::<io::Result<Vec<_>>>()?.contains(&true) {
+        return Ok(None);
     }
-    Ok(closest.filter(|_| is_stale).map(|(_, version)| version))
+    // A merge from too old a parent drops no edit, unlike one from too new a parent.
+    let find_closest = |closest: usize, index| {
+        let comparison = compare_files(edited, &older[index], &older[closest])?;
+        Ok(if comparison.is_reversal || comparison.restores_any { index } else { closest })
+    };
+    (1..older.len()).try_fold(0, find_closest).map(Some)
+}
+
+/// Returns the file that a cache has for `version`, unless it is among `damaged_paths`.
+fn find_cached_file(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    version: &VersionReference,
+    damaged_paths: &[PathBuf],
+) -> Option<PathBuf> {
+    let cached = depot.cluster.find_cached_base(version).map(|base| base.file);
+    let path = cached.or_else(|| workspace.cache.find_written_file(version.content));
+    path.filter(|path| !damaged_paths.contains(path))
+}
+
+/// Returns the paths of those of `files` that do not have their contents.
+fn list_damaged_paths(files: Vec<(PathBuf, Content)>) -> Vec<PathBuf> {
+    let damaged = files.into_par_iter().filter(|(path, content)| !has_content(path, *content));
+    damaged.map(|(path, _)| path).collect()
 }
 
 /// Returns the version of `record` that `local` was most likely written from, if it is a stale edit.
@@ -285,7 +304,9 @@ async fn find_loaded_version(
 ) -> Result<Option<(String, Base)>> {
     let (prefix, content) = (&workspace.prefix, local.value.content);
     let written_file = match (record.written_content, &record.written_version) {
-        (Some(content), None) => workspace.cache.find_written_file(content).await,
+        (Some(content), None) => {
+            workspace.cache.find_written_file(content).filter(|path| has_content(path, content))
+        }
         _ => None,
     };
     // A buffer from before an unsaved result has the content of the parent.
@@ -335,22 +356,47 @@ async fn find_loaded_version(
     let _phase = Phase::start("stale check", || &working.file.path);
     let merge = written_file.filter(|_| !record.written_content.is_some_and(is_version));
     let (versions, loaded): (Vec<_>, Vec<_>) = candidates.into_iter().unzip();
-    let mut paths =
-        locate_versions(workspace, depot, [&versions[..], &current].concat(), directory.path())
-            .await?;
-    let mut newer = Vec::from_iter(paths.split_off(versions.len()).into_iter().flatten());
-    let older = paths.into_iter().zip(loaded).filter_map(|(path, loaded)| Some((path?, loaded)));
-    let mut older = Vec::from_iter(older);
-    // If the parent is purged, the newest readable version is compared with the older ones.
-    if newer.is_empty() && merge.is_none() && !current.is_empty() && !older.is_empty() {
-        newer.push(older.remove(0).0);
-    }
     let has_saved_edits = record.saved_edit_count > 0 && merge.is_none() && current.len() == 2;
-    let path = workspace.files.get_path(&local.location);
-    let edited = path.clone();
-    let files = ComparedFiles { edited, older, newer, merge, has_saved_edits, is_unread, size };
-    let loaded = run_blocking(move || files.find_loaded_version(directory.path())).await;
-    loaded.map_err(|error| Error::from_io(&path, error))
+    let (versions, edited) =
+        ([versions, current].concat(), workspace.files.get_path(&local.location));
+    // The cached files are hashed during the comparison, which is repeated without the damaged ones.
+    let mut damaged_paths = Vec::new();
+    loop {
+        let find_file = |version| find_cached_file(workspace, depot, version, &damaged_paths);
+        let cached = Vec::from_iter(versions.iter().map(find_file));
+        let unchecked = cached.iter().zip(&versions);
+        let unchecked =
+            Vec::from_iter(unchecked.filter_map(|(path, v)| Some((path.clone()?, v.content))));
+        let mut paths =
+            download_missing_versions(depot, &versions, cached, directory.path()).await?;
+        let mut newer = Vec::from_iter(paths.split_off(loaded.len()).into_iter().flatten());
+        let older = paths.into_iter().zip(&loaded);
+        let mut older =
+            Vec::from_iter(older.filter_map(|(path, loaded)| Some((path?, loaded.clone()))));
+        // If the parent is purged, the newest readable version is compared with the older ones.
+        if newer.is_empty() && merge.is_none() && versions.len() > loaded.len() && !older.is_empty()
+        {
+            newer.push(older.remove(0).0);
+        }
+        let (merge, directory) = (merge.clone(), directory.path().to_owned());
+        let files = ComparedFiles {
+            edited: edited.clone(),
+            older,
+            newer,
+            merge,
+            has_saved_edits,
+            is_unread,
+            size,
+        };
+        let compare = move || {
+            rayon::join(|| files.find_loaded_version(&directory), || list_damaged_paths(unchecked))
+        };
+        let (result, damaged) = run_blocking(compare).await;
+        if damaged.is_empty() {
+            return result.map_err(|error| Error::from_io(&edited, error));
+        }
+        damaged_paths.extend(damaged);
+    }
 }
 
 /// Adds to `update` the records of the files whose `entries` are stored.

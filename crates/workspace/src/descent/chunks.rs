@@ -1,0 +1,172 @@
+//! Cutting a file into content-defined chunks, in the form in which it is compared.
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use deltastore_delta::{FileSource, ReadAt, TokenForm, has_compressed_streams, with_part_buffer};
+use deltastore_scheduler::map_in_parallel;
+
+use super::hashes::{self, find_hash_above};
+use super::zstandard::{decompress_file, open_decoder};
+
+/// The mean chunk length grows with the file, to keep about this many chunks.
+const CHUNK_COUNT: u64 = 1 << 16;
+const MEAN_CHUNK_BYTES_MIN: u64 = 64;
+pub const PART_BYTES: u64 = 1 << 20;
+/// Bounds the memory of a comparison by lines.
+const SHORT_TEXT_BYTES_MAX: u64 = 1 << 20;
+/// Shingle `n` ends at byte `n`. This many zeros precede and follow a file.
+const PADDING_BYTES: u64 = hashes::PADDING_BYTES as u64;
+/// A Zstandard file is decompressed to at most this multiple of the nominal size.
+const EXPANSION_MAX: u64 = 32;
+const EXPANSION_MEAN: u64 = 4;
+
+pub struct Chunk {
+    pub hash: u64,
+    pub shingles: Range<u64>,
+}
+
+/// Only files with the same parameters can be compared.
+#[derive(Clone, Copy)]
+pub struct Parameters {
+    nominal_size: u64,
+    form: Form,
+}
+
+/// What is compared of a file.
+#[derive(Clone, Copy, PartialEq)]
+enum Form {
+    Bytes,
+    Tokens,
+    /// The output of a Zstandard file, because addresses that differ in every save change most tokens.
+    Decompressed,
+}
+
+impl Parameters {
+    /// Chooses the parameters for the versions of the file `path`, of which the largest has `nominal_size`.
+    pub fn choose(path: &Path, nominal_size: u64) -> io::Result<Self> {
+        let form = match open_decoder(path)? {
+            Some(_) => Form::Decompressed,
+            None if has_compressed_streams(&FileSource::new(File::open(path)?)?)? => Form::Tokens,
+            None => Form::Bytes,
+        };
+        Ok(Self { nominal_size, form })
+    }
+
+    /// Returns the parameters that compare the bytes of the files, if these compare their tokens.
+    pub fn find_raw(self) -> Option<Self> {
+        (self.form == Form::Tokens).then_some(Self { form: Form::Bytes, ..self })
+    }
+}
+
+pub struct ChunkedFile {
+    content: Arc<dyn ReadAt>,
+    /// An edit changes all later bytes of a compressed stream, but only nearby tokens.
+    form: Option<TokenForm>,
+    pub chunks: Vec<Chunk>,
+}
+
+impl ChunkedFile {
+    /// Returns the content, if it is text of at most `SHORT_TEXT_BYTES_MAX` bytes.
+    pub fn read_short_text(&self) -> io::Result<Option<Vec<u8>>> {
+        if self.content.get_length() > SHORT_TEXT_BYTES_MAX {
+            return Ok(None);
+        }
+        let mut bytes = vec![0; self.content.get_length() as usize];
+        self.content.read_exact_at(&mut bytes, 0)?;
+        Ok(Some(bytes).filter(|bytes| deltastore_client::is_text(bytes)))
+    }
+
+    pub fn new(content: Arc<dyn ReadAt>, parameters: Parameters) -> io::Result<Self> {
+        let uses_tokens = parameters.form == Form::Tokens;
+        let form = uses_tokens.then(|| TokenForm::scan(content.clone())).transpose()?;
+        let file = Self { content, form, chunks: Vec::new() };
+        let expansion = if parameters.form == Form::Decompressed { EXPANSION_MEAN } else { 1 };
+        let mean_bytes =
+            (expansion * parameters.nominal_size / CHUNK_COUNT).max(MEAN_CHUNK_BYTES_MIN);
+        let parts = map_in_parallel(0..file.count_shingles().div_ceil(PART_BYTES), |index| {
+            let shingles = index * PART_BYTES..file.count_shingles().min((index + 1) * PART_BYTES);
+            file.read_shingles(&shingles, |bytes| split_part(bytes, shingles.start, mean_bytes))
+        })?;
+        let chunks = parts.into_iter().flatten().collect();
+        Ok(Self { chunks, ..file })
+    }
+
+    /// Like `new`. A large Zstandard file is decompressed into `directory`.
+    pub fn read(path: &Path, parameters: Parameters, directory: &Path) -> io::Result<Self> {
+        if parameters.form == Form::Decompressed
+            && let Some(output) =
+                decompress_file(path, EXPANSION_MAX * parameters.nominal_size, directory)?
+        {
+            return Self::new(output, parameters);
+        }
+        Self::new(Arc::new(FileSource::new(File::open(path)?)?), parameters)
+    }
+
+    fn get_source(&self) -> &dyn ReadAt {
+        self.form.as_ref().map_or(&*self.content, TokenForm::get_tokens)
+    }
+
+    pub fn count_shingles(&self) -> u64 {
+        self.get_source().get_length() + PADDING_BYTES
+    }
+
+    /// Lends the bytes whose windows are `shingles` to `visit`.
+    pub fn read_shingles<T>(
+        &self,
+        shingles: &Range<u64>,
+        visit: impl FnOnce(&[u8]) -> T,
+    ) -> io::Result<T> {
+        let (source, start) = (self.get_source(), shingles.start.saturating_sub(PADDING_BYTES));
+        let byte_count = (shingles.end - shingles.start + PADDING_BYTES) as usize;
+        if shingles.start >= PADDING_BYTES
+            && let Some((offset, bytes)) = source.find_slice(start)
+            && let Some(bytes) = bytes[(start - offset) as usize..].get(..byte_count)
+        {
+            return Ok(visit(bytes));
+        }
+        with_part_buffer(byte_count, |bytes| {
+            let (padding, rest) =
+                bytes.split_at_mut((PADDING_BYTES - (shingles.start - start)) as usize);
+            let (content, rest) =
+                rest.split_at_mut((shingles.end.min(source.get_length()) - start) as usize);
+            padding.fill(0);
+            rest.fill(0);
+            source.read_exact_at(content, start).map(|()| visit(bytes))
+        })
+    }
+}
+
+/// Returns the chunks of `bytes`, whose first shingle has the offset `start` in its file.
+fn split_part(mut bytes: &[u8], mut start: u64, mean_bytes: u64) -> Vec<Chunk> {
+    let (threshold, length_min) = (u64::MAX - u64::MAX / mean_bytes, mean_bytes as usize / 4);
+    let mut chunks = Vec::with_capacity(bytes.len() / mean_bytes as usize + 1);
+    while bytes.len() > hashes::PADDING_BYTES {
+        let longest = &bytes[..bytes.len().min(8 * mean_bytes as usize + hashes::PADDING_BYTES)];
+        let length =
+            match longest.get(length_min..).and_then(|rest| find_hash_above(rest, threshold)) {
+                Some(index) => length_min + index + 1,
+                None => longest.len() - hashes::PADDING_BYTES,
+            };
+        let hash = xxhash_rust::xxh3::xxh3_64(&bytes[..length + hashes::PADDING_BYTES]);
+        chunks.push(Chunk { hash, shingles: start..start + length as u64 });
+        (bytes, start) = (&bytes[length..], start + length as u64);
+    }
+    chunks
+}
+
+/// By hash, how often each of three files has a chunk.
+pub type ChunkCounts = HashMap<u64, [u32; 3], foldhash::fast::RandomState>;
+
+pub fn count_chunks(files: [&ChunkedFile; 3]) -> ChunkCounts {
+    let mut counts =
+        ChunkCounts::with_capacity_and_hasher(files[0].chunks.len(), Default::default());
+    for (index, file) in files.iter().enumerate() {
+        file.chunks.iter().for_each(|chunk| counts.entry(chunk.hash).or_default()[index] += 1);
+    }
+    counts
+}
