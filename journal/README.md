@@ -470,6 +470,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A clone of several directories got half a change](bugs/workspace/included-directories-half-change.md)
 - [One edited line counted as a whole merge](bugs/workspace/inferred-hand-merge.md)
 - [`init` took the locks of a moved workspace](bugs/workspace/init-takes-moved-locks.md)
+- [One invalid lockable file turned off all the others](bugs/workspace/invalid-lockable-file.md)
 - [An invalid connection setting skipped a lock](bugs/workspace/invalid-setting-skips-lock.md)
 - [Keeping a deleted file dropped the edits before its deletion](bugs/workspace/kept-file-drops-edits-before-deletion.md)
 - [A killed `edit` kept its lock](bugs/workspace/killed-edit-keeps-lock.md)
