@@ -107,7 +107,7 @@ def name_activity(site: str, active: list[Phase]) -> str:
     """Names the innermost activity of one instant."""
     local = {phase.kind for phase in active if get_site(phase.machine) == site}
     remote = {phase.kind for phase in active if get_site(phase.machine) != site}
-    if "request" not in local:
+    if not local & {"request", "handshake"}:
         return "client alone"
     if "handle" not in local:
         return "connect, TLS, LAN"

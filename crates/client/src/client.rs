@@ -131,7 +131,7 @@ impl Client {
     pub async fn get_layout(&self) -> Result<LayoutReply> {
         // `run_attempts` would wait for a layout.
         let endpoints = self.topology.read().rank_endpoints(Route::Any);
-        let request = &Request::new(Method::GET, "/v1/layout");
+        let request = &Request::for_trivial_target("/v1/layout");
         Failover::new(&self.transport, endpoints, Policy::default(), self.retry_timeout)
             .run(|endpoint| self.send_for_json(endpoint, request))
             .await
@@ -191,7 +191,10 @@ impl Client {
         attempt: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<T> {
         let topology = self.get_topology().await?;
-        let endpoints = topology.rank_endpoints(route);
+        let mut endpoints = topology.rank_endpoints(route);
+        if route.has_equivalent_nodes() {
+            Box::pin(self.transport.select_responsive_node(&mut endpoints)).await;
+        }
         Failover::new(&self.transport, endpoints, policy, self.retry_timeout).run(attempt).await
     }
 

@@ -45,6 +45,8 @@ const DELTA_BYTES_MIN: u64 = 4 << 10;
 /// time than the handshakes of a new connection.
 const SHORT_SET_BYTES_MAX: u64 = 256 << 10;
 const SHORT_SET_COUNT_MAX: usize = 32;
+/// For that limit, a download with a base counts as its size divided by this.
+const DELTA_SIZE_DIVISOR: u64 = 8;
 /// Bounds a frame's header and the overhead of the encodings of incompressible content.
 const FRAME_OVERHEAD_BYTES: u64 = 128 << 10;
 
@@ -178,6 +180,14 @@ fn parse_reply(
     Ok(results.into_iter().map(|result| result.unwrap_or_else(get_omission)).collect())
 }
 
+fn is_short_set(downloads: &[Download]) -> bool {
+    let estimate_bytes = |download: &Download| {
+        download.version.content.size / if download.base.is_some() { DELTA_SIZE_DIVISOR } else { 1 }
+    };
+    downloads.len() <= SHORT_SET_COUNT_MAX
+        && downloads.iter().map(estimate_bytes).sum::<u64>() <= SHORT_SET_BYTES_MAX
+}
+
 /// What the downloads of one call share.
 struct DownloadSet {
     downloads: Vec<Download>,
@@ -280,7 +290,7 @@ impl Client {
         };
         let items = downloads.iter().enumerate().map(|(index, item)| describe_item(index, item));
         let total_bytes = items.clone().map(|(_, _, size)| size).sum();
-        let is_short = total_bytes <= SHORT_SET_BYTES_MAX && downloads.len() <= SHORT_SET_COUNT_MAX;
+        let is_short = is_short_set(&downloads);
         let batches = match is_short {
             true => vec![Batch {
                 storage_key: downloads[0].version.storage_key,
@@ -289,7 +299,7 @@ impl Client {
             }],
             false => plan_batches(&topology, items),
         };
-        let create_route = if is_short { Route::OpenConnection } else { Route::Content };
+        let create_route = if is_short { Route::OpenConnection } else { Route::FirstChunk };
         let (progress, limits) = (progress.clone(), Limits::default());
         let set = Arc::new(DownloadSet {
             downloads,
@@ -446,6 +456,27 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn edits_of_up_to_two_mebibytes_use_the_open_connection() {
+        for (size, has_base, expected) in [
+            (1 << 17, false, true),
+            (1 << 18, false, false),
+            (1 << 20, true, true),
+            (1 << 21, true, false),
+        ] {
+            let version = VersionReference {
+                path: FilePath::parse("a/b").unwrap(),
+                id: Default::default(),
+                content: Content { hash: ContentHash::compute(b""), size },
+                storage_key: StorageKey([0; 8]),
+            };
+            let base =
+                has_base.then(|| LocalBase { file: "base".into(), version: version.clone() });
+            let download = Download { version, output: "output".into(), base };
+            assert_eq!(is_short_set(&[download.clone(), download]), expected, "size={size}");
+        }
+    }
 
     #[test]
     fn mutated_replies_never_yield_wrong_content() {

@@ -12,8 +12,10 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::routing::{LayoutFile, SuspectFile};
 use crate::transport::{Request, Transport};
 
-/// A node that is silent for this long during a request is probed.
-const PROBE_DELAY: Duration = Duration::from_millis(10);
+/// The TCP and TLS handshakes.
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 2;
+/// The pause between two attempts to confirm a silence.
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// A request that has waited long looks at its node less often. Otherwise the timers of a backlog
 /// of requests would take the processor time that is needed to complete them.
 const CHECK_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -42,6 +44,7 @@ const REQUEST_COUNT_MAX: usize = 128;
 #[derive(Default)]
 struct Liveness {
     last_reply_time: Option<Instant>,
+    has_handshake: bool,
     /// When a request first found the node silent since that reply.
     silence_time: Option<Instant>,
     is_suspect: bool,
@@ -99,6 +102,16 @@ impl Endpoint {
         }
     }
 
+    pub fn record_handshake(&self) {
+        self.liveness.lock().has_handshake = true;
+    }
+
+    /// Returns whether the node has completed a handshake or replied in this process.
+    pub fn has_connected(&self) -> bool {
+        let liveness = self.liveness.lock();
+        liveness.has_handshake || liveness.last_reply_time.is_some()
+    }
+
     pub fn record_failure(&self) {
         self.set_suspect(&mut self.liveness.lock(), true);
     }
@@ -135,7 +148,7 @@ impl Endpoint {
     ) -> impl Future<Output = bool> + use<> {
         let (endpoint, transport, start_time) = (self.clone(), transport.clone(), Instant::now());
         let task = tokio::spawn(async move {
-            let request = Request::new(Method::GET, PROBE_TARGET);
+            let request = Request::for_trivial_target(PROBE_TARGET);
             // The transport records any reply, and reading its body keeps the connection pooled.
             let exchange =
                 async { transport.send_now(&endpoint, &request).await?.read_body(4096).await };
@@ -168,15 +181,15 @@ impl Endpoint {
         transport: &Arc<Transport>,
         timeout: Duration,
     ) -> Instant {
-        let start_time = Instant::now();
+        let start_time = tokio::time::Instant::now();
         // The first request to a node includes the handshakes, and its probe would need its own.
-        if !self.has_replied_within(Duration::MAX) {
-            tokio::time::sleep((2 * transport.get_round_trip()).min(PROBE_DELAY)).await;
+        if !self.has_connected() {
+            tokio::time::sleep(transport.get_round_trip() * HANDSHAKE_ROUND_TRIP_COUNT).await;
         }
         loop {
-            let interval = (start_time.elapsed() / 2).clamp(PROBE_DELAY, CHECK_INTERVAL_MAX);
-            tokio::time::sleep(interval).await;
-            let Some(silence_time) = self.record_silence() else { continue };
+            let delay = transport.get_probe_delay();
+            tokio::time::sleep((start_time.elapsed() / 2).min(CHECK_INTERVAL_MAX).max(delay)).await;
+            let Some(silence_time) = self.record_silence(delay) else { continue };
             self.start_probe(transport);
             tokio::time::sleep_until((silence_time + timeout).into()).await;
             if self.is_silent_since(silence_time) {
@@ -227,7 +240,7 @@ impl Endpoint {
             if self.compare_probes(transport, silence_time, candidates).await {
                 *confirmed_silence_time = Some(silence_time);
             } else {
-                tokio::time::sleep(PROBE_DELAY).await;
+                tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
             }
         }
     }
@@ -261,12 +274,11 @@ impl Endpoint {
         true
     }
 
-    /// Returns when the node was first found silent, unless it has just replied. All requests share
-    /// that time, so those that began later are hedged together with the first.
-    fn record_silence(&self) -> Option<Instant> {
+    /// Returns when the node was first found silent, unless it has replied within `delay`. All requests
+    /// share that time, so those that began later are hedged together with the first.
+    fn record_silence(&self, delay: Duration) -> Option<Instant> {
         let mut liveness = self.liveness.lock();
-        let has_replied =
-            liveness.last_reply_time.is_some_and(|time| time.elapsed() <= PROBE_DELAY);
+        let has_replied = liveness.last_reply_time.is_some_and(|time| time.elapsed() <= delay);
         (!has_replied).then(|| *liveness.silence_time.get_or_insert_with(Instant::now))
     }
 }
@@ -306,10 +318,29 @@ mod tests {
     #[test]
     fn requests_share_the_start_of_a_silence_until_a_reply() {
         let endpoint = Endpoint::new(String::new(), None);
-        let silence_time = endpoint.record_silence();
-        assert!(silence_time.is_some() && endpoint.record_silence() == silence_time);
+        let silence_time = endpoint.record_silence(Duration::ZERO);
+        assert!(silence_time.is_some() && endpoint.record_silence(Duration::ZERO) == silence_time);
         endpoint.record_reply(false);
         assert_eq!(endpoint.liveness.lock().silence_time, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn probe_waits_for_the_round_trips_of_a_request() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        for (has_connected, delay_ms) in [(true, 28), (false, 40)] {
+            let options = crate::ClientOptions::new(Vec::new(), String::new());
+            let transport = Arc::new(Transport::new(&options).unwrap());
+            transport.record_round_trip(Duration::from_millis(6));
+            let endpoint = Endpoint::new(url.clone(), None);
+            endpoint.liveness.lock().has_handshake = has_connected;
+            let mut wait =
+                Box::pin(endpoint.wait_until_silent(&transport, Duration::from_secs(600)));
+            for (duration_ms, expects_probe) in [(delay_ms - 3, false), (7, true)] {
+                let _ = tokio::time::timeout(Duration::from_millis(duration_ms), &mut wait).await;
+                assert_eq!(endpoint.liveness.lock().silence_time.is_some(), expects_probe);
+            }
+        }
     }
 
     #[tokio::test]

@@ -25,11 +25,20 @@ pub(crate) enum Route<'a> {
     Catalog(&'a str),
     /// The owner of this key, then its fallback holders.
     Content(StorageKey),
-    /// Like `Content`, but a node that has just replied comes first.
+    /// Like `Content`, for the start of a download, which a fallback holder may serve from its spare copy.
+    FirstChunk(StorageKey),
+    /// Like `FirstChunk`, but a node that has just replied comes first.
     OpenConnection(StorageKey),
     /// The node that caches the range with this index of a popular content. All clients choose the
     /// same, so the site rebuilds each range once and every node serves a share.
     SharedRange(StorageKey, usize),
+}
+
+impl Route<'_> {
+    /// Returns whether the second node mostly serves a request without the first.
+    pub fn has_equivalent_nodes(self) -> bool {
+        !matches!(self, Self::Content(_) | Self::SharedRange(..))
+    }
 }
 
 /// The nodes that a client knows.
@@ -133,7 +142,9 @@ impl Topology {
                 site.get_replicas(Layout::compute_partition(depot, site.replicas.len())),
                 self.rotation,
             ),
-            Route::Content(key) | Route::OpenConnection(key) => site.get_holders(key),
+            Route::Content(key) | Route::FirstChunk(key) | Route::OpenConnection(key) => {
+                site.get_holders(key)
+            }
             Route::SharedRange(key, index) => rotate(site.get_holders(key), index),
         };
         let nodes = preferred.into_iter().chain(rotate(site.nodes.iter().collect(), self.rotation));

@@ -1,25 +1,28 @@
 //! One HTTP exchange with one node, over pooled connections.
 
 mod body;
+mod connector;
 mod deadline;
 mod forward;
+mod round_trip;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deltastore_model::api::{ErrorReply, header};
 use deltastore_model::{ErrorCode, Name};
 use deltastore_scheduler::{JobContext, Phase};
+use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{HeaderMap, Method, StatusCode, Uri};
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
-use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_rustls::HttpsConnectorBuilder;
+use hyper_util::client::legacy::connect::{HttpConnector, capture_connection};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::RwLock;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -29,8 +32,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::body::{Body, BodyWriter, RequestBody};
+use self::connector::Connector;
 use self::deadline::{ReplyDeadline, compute_timeout};
 pub use self::forward::{ByteStream, ForwardedReply};
+use self::round_trip::RoundTrip;
 use crate::endpoint::Endpoint;
 use crate::error::{TIMEOUT_MESSAGE, describe_causes};
 use crate::forks::Forks;
@@ -38,6 +43,9 @@ use crate::proxy::ProxyConnector;
 use crate::{ClientOptions, Error, Result};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A reply is late after this margin and these round trips: its own, and two between the nodes.
+const PROBE_MARGIN: Duration = Duration::from_millis(10);
+const REPLY_ROUND_TRIP_COUNT: u32 = 3;
 /// With `KEEPALIVE_RETRY_COUNT`, ends a connection whose peer vanished without closing it.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(3);
 const KEEPALIVE_RETRY_COUNT: u32 = 3;
@@ -67,6 +75,7 @@ pub(crate) struct Request {
     body: RequestBody,
     work_bytes: u64,
     has_unknown_work: bool,
+    measures_round_trip: bool,
 }
 
 impl Request {
@@ -78,7 +87,13 @@ impl Request {
             body: Bytes::new().into(),
             work_bytes: 0,
             has_unknown_work: false,
+            measures_round_trip: false,
         }
+    }
+
+    /// Returns a `GET` that a node answers from memory, so that it measures the round trip.
+    pub fn for_trivial_target(target: &str) -> Self {
+        Self { measures_round_trip: true, ..Self::new(Method::GET, target) }
     }
 
     /// Returns a request for `/v1/{resource}/{path}`.
@@ -226,9 +241,9 @@ fn parse_retry_after(value: &HeaderValue) -> Option<Duration> {
     time.duration_since(jiff::Timestamp::now()).try_into().ok()
 }
 
-type Pool = hyper_util::client::legacy::Client<HttpsConnector<ProxyConnector>, Body>;
+type Pool = hyper_util::client::legacy::Client<Connector, Body>;
 
-fn create_pool(connector: &HttpsConnector<ProxyConnector>) -> Pool {
+fn create_pool(connector: &Connector) -> Pool {
     hyper_util::client::legacy::Client::builder(TokioExecutor::new())
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(POOL_IDLE_TIMEOUT)
@@ -237,12 +252,12 @@ fn create_pool(connector: &HttpsConnector<ProxyConnector>) -> Pool {
 
 /// The state that does not depend on the token.
 struct Connections {
-    connector: HttpsConnector<ProxyConnector>,
+    connector: Connector,
     pool: RwLock<Pool>,
     /// Whether an attempt has missed its deadline. That may have been too short, so later attempts
     /// get longer ones.
     has_timed_out: AtomicBool,
-    shortest_round_trip_us: AtomicU64,
+    round_trip: RoundTrip,
     has_contact: AtomicBool,
     /// The site's nodes, which a reply may name as unreachable.
     nodes: RwLock<BTreeMap<Name, Arc<Endpoint>>>,
@@ -282,12 +297,13 @@ impl Transport {
             .https_or_http()
             .enable_http1()
             .wrap_connector(ProxyConnector::new(tcp, &options.urls)?);
+        let connector = Connector::new(connector);
         let pool = create_pool(&connector).into();
         let connections = Arc::new(Connections {
             connector,
             pool,
             has_timed_out: false.into(),
-            shortest_round_trip_us: u64::MAX.into(),
+            round_trip: RoundTrip::default(),
             has_contact: false.into(),
             nodes: RwLock::default(),
         });
@@ -303,18 +319,18 @@ impl Transport {
         self.connections.has_contact.load(Ordering::Relaxed)
     }
 
-    /// Returns the shortest known time to a reply, or zero.
+    /// Returns zero if it is unknown.
     pub fn get_round_trip(&self) -> Duration {
-        match self.connections.shortest_round_trip_us.load(Ordering::Relaxed) {
-            u64::MAX => Duration::ZERO,
-            round_trip_us => Duration::from_micros(round_trip_us),
-        }
+        self.connections.round_trip.get_estimate()
     }
 
     pub fn record_round_trip(&self, duration: Duration) {
-        self.connections
-            .shortest_round_trip_us
-            .fetch_min(duration.as_micros() as u64, Ordering::Relaxed);
+        self.connections.round_trip.record_sample(duration);
+    }
+
+    /// Returns the silence after which a node may be slow or paused.
+    pub fn get_probe_delay(&self) -> Duration {
+        PROBE_MARGIN + self.get_round_trip() * REPLY_ROUND_TRIP_COUNT
     }
 
     /// Sends `request` once. A status other than 2xx is an error.
@@ -352,12 +368,21 @@ impl Transport {
         for (name, value) in &request.headers {
             builder = builder.header(*name, value);
         }
-        let message = builder.body(body).map_err(|error| {
+        let mut message = builder.body(body).map_err(|error| {
             ErrorCode::InvalidRequest.with_message(format!("cannot build the request: {error}"))
         })?;
-        let (_, response) = self
-            .exchange_message(endpoint, message, request.work_bytes, request.has_unknown_work)
-            .await?;
+        let connection = request.measures_round_trip.then(|| capture_connection(&mut message));
+        let wait_for_connection = async {
+            connection?.wait_for_connection_metadata().await;
+            Some(Instant::now())
+        };
+        let exchange =
+            self.exchange_message(endpoint, message, request.work_bytes, request.has_unknown_work);
+        let ((_, response), connection_time) =
+            tokio::try_join!(exchange, wait_for_connection.map(Ok))?;
+        if let Some(time) = connection_time {
+            self.record_round_trip(time.elapsed());
+        }
         if response.status.is_success() {
             Ok(response)
         } else {
@@ -404,7 +429,7 @@ impl Transport {
             }
         })?;
         endpoint.record_reply(reply.status().is_success());
-        self.record_round_trip(start_time.elapsed());
+        self.connections.round_trip.record_bound(start_time.elapsed());
         self.connections.has_contact.store(true, Ordering::Relaxed);
         let (head, body) = reply.into_parts();
         if let Some(id) =
