@@ -687,8 +687,8 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         [
             (
                 "cluster/src/depot_log/numbers.rs",
-                "if get_number(&lowest) ==",
-                "if true || get_number(&lowest) ==",
+                "changes().min_by_key(|change| change.number)",
+                "Some(highest)",
             )
         ],
     ),

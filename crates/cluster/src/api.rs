@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_model::api::BodyFormat;
 use deltastore_model::{
-    ChangeNumber, Content, ContentHash, CopySource, FileHeads, FilePath, Lock, Name, Origin,
-    PathPrefix, Result, StorageKey, Version, VersionId,
+    ChangeNumber, Content, ContentHash, CopySource, FileHeads, FilePath, Lock, Name,
+    NumberedChange, Origin, PathPrefix, Result, StorageKey, Version, VersionId,
 };
 use deltastore_store::{ContentInfo, ContentInput};
 use serde::{Deserialize, Serialize};
@@ -142,7 +142,32 @@ pub struct FeedPage {
     pub cursor: String,
     /// The pages up to the first one without more describe one consistent state.
     pub has_more: bool,
+    /// Numbers whose changes that state includes; see `Node::confirm_quorum_number`.
+    pub last_numbers: LastNumbers,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a request has few of them")]
+pub enum FileHead {
+    Absent,
+    Single(Version),
+    Multiple,
+}
+
+impl FileHead {
+    /// Returns whether two replicas are known to have the same heads.
+    pub(crate) fn is_same_state(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Absent, Self::Absent) => true,
+            (Self::Single(left), Self::Single(right)) => left.id == right.id,
+            _ => false,
+        }
+    }
+}
+
+/// The last number of a depot at each replica of a quorum, or nothing.
+#[derive(Clone, Debug, Default)]
+pub struct LastNumbers(pub(crate) Vec<(Name, NumberedChange)>);
 
 #[derive(Clone, Debug)]
 pub struct HolderChains {

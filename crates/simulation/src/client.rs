@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_cluster::{
-    EntryRequest, EntrySource, ListRequest, Node, StageRequest, StagedContent, StorageBase, Upload,
+    EntryRequest, EntrySource, FileHead, LastNumbers, ListRequest, Node, StageRequest,
+    StagedContent, StorageBase, Upload,
 };
 use deltastore_delta::{
     EncodeOptions, Signature, encode_delta, encode_from_signature, write_signature,
 };
 use deltastore_model::{
-    ChangeHeader, ContentHash, ErrorCode, FileHeads, FilePath, IdempotencyKey, LogDirectives,
-    PathPrefix, Result, Version, VersionId,
+    ChangeHeader, ChangeNumber, ContentHash, ErrorCode, FileHeads, FilePath, IdempotencyKey,
+    LogDirectives, PathPrefix, Result, Version, VersionId,
 };
 use deltastore_store::{ContentInput, Encoded, LockCheck};
 use futures::TryStreamExt;
@@ -48,6 +49,8 @@ pub struct Checkout {
     prefix: PathPrefix,
     files: BTreeMap<String, Vec<Version>>,
     feed_cursor: Option<String>,
+    /// Those of the first page of the last round of the feed.
+    last_numbers: Option<LastNumbers>,
 }
 
 impl Checkout {
@@ -450,6 +453,35 @@ impl World {
         Ok(depth)
     }
 
+    /// Returns the first chunk of a download of `version` by a client that has `base`.
+    pub async fn read_first_chunk(
+        &self,
+        machine: &Machine,
+        version: &Version,
+        base: &Version,
+    ) -> Result<Bytes> {
+        let read = async |node: Arc<Node>| node.read_chunk(version, Some(base), None, 0).await;
+        Ok(machine.send_request(("chunk", 0), read).await?.bytes)
+    }
+
+    /// Reads the heads of `paths` as a poll does, and checks those of each file with one or none.
+    pub async fn check_single_heads(&self, machine: &Machine, paths: &[FilePath]) -> Result<()> {
+        let moment = self.history.lock().get_moment();
+        let request = async |node: Arc<Node>| node.find_single_heads(paths).await;
+        let found = machine.send_request(("single heads", 0), request).await;
+        check_error(&found, &[]);
+        for (path, head) in paths.iter().zip(found?) {
+            let heads = match head {
+                FileHead::Absent => Vec::new(),
+                FileHead::Single(version) => vec![version],
+                FileHead::Multiple => continue,
+            };
+            self.history.lock().check_heads(&heads, (&machine.site, moment), |other| other == path);
+        }
+        count_event("single heads read");
+        Ok(())
+    }
+
     /// Returns no heads for an unknown file.
     pub async fn read_heads(&self, machine: &Machine, path: &FilePath) -> Result<Vec<Version>> {
         let moment = self.history.lock().get_moment();
@@ -487,7 +519,8 @@ impl World {
     pub async fn list_files(&self, machine: &Machine, prefix: &str) -> Result<Checkout> {
         let (moment, limit) = (self.history.lock().get_moment(), draw_item(&[1, 1, 2, 7]));
         let prefix = PathPrefix::parse(prefix)?;
-        let mut checkout = Checkout { prefix, files: BTreeMap::new(), feed_cursor: None };
+        let mut checkout =
+            Checkout { prefix, files: BTreeMap::new(), feed_cursor: None, last_numbers: None };
         let mut cursor = None;
         loop {
             let prefix = checkout.prefix.clone();
@@ -530,12 +563,29 @@ impl World {
             }
         }
         count_event("listings read from trees");
-        self.follow_feed(machine, Checkout { prefix, files, feed_cursor: Some(cursor) }).await
+        self.follow_feed(
+            machine,
+            Checkout { prefix, files, feed_cursor: Some(cursor), last_numbers: None },
+        )
+        .await
+    }
+
+    /// Returns the number that a poll reports with the last feed of `checkout`.
+    pub async fn confirm_feed_number(
+        &self,
+        machine: &Machine,
+        checkout: &mut Checkout,
+    ) -> Result<Option<ChangeNumber>> {
+        let numbers = checkout.last_numbers.take().unwrap_or_default();
+        let depot = checkout.prefix.get_depot().unwrap_or_default();
+        let request = async |node: Arc<Node>| Ok(node.confirm_quorum_number(depot, numbers).await);
+        Ok(machine.send_request(("feed number", 0), request).await?.map(|last| last.number))
     }
 
     /// Brings `checkout` up to date through the change feed, if it has one.
     pub async fn follow_feed(&self, machine: &Machine, mut checkout: Checkout) -> Result<Checkout> {
         let (moment, limit) = (self.history.lock().get_moment(), draw_item(&[1, 1, 2, 7]));
+        checkout.last_numbers = None;
         while let Some(cursor) = checkout.feed_cursor.take() {
             let prefix = &checkout.prefix;
             let request = async |node: Arc<Node>| node.list_changes(prefix, &cursor, limit).await;
@@ -544,6 +594,7 @@ impl World {
             let page = page?;
             checkout.apply_files(page.files);
             checkout.feed_cursor = Some(page.cursor);
+            checkout.last_numbers.get_or_insert(page.last_numbers);
             if !page.has_more {
                 let (heads, prefix) = (checkout.list_heads(), &checkout.prefix);
                 self.history

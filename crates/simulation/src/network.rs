@@ -44,6 +44,7 @@ pub mod request_kind {
     pub const GET_GENERATION: u8 = 10;
     pub const COMMIT: u8 = 11;
     pub const FIND_VERSIONS: u8 = 12;
+    pub const GET_HEADS: u8 = 13;
     pub const GET_SNAPSHOT: u8 = 15;
     pub const LIST_CHANGES: u8 = 18;
     pub const GET_ROOTS: u8 = 19;
@@ -53,6 +54,7 @@ pub mod request_kind {
     pub const LEARN_LOG: u8 = 23;
     pub const FETCH_LOG_ENTRIES: u8 = 24;
     pub const SUBMIT_COMMAND: u8 = 25;
+    pub const FIND_NUMBER: u8 = 27;
     pub const FIND_BLOCKING_LOCKS: u8 = 29;
     pub const STORE_CONTENT: u8 = 30;
     pub const EXPORT_CONTENTS: u8 = 33;
@@ -70,11 +72,13 @@ pub mod request_kind {
     pub const END: u8 = 64;
     pub const GET_REBUILD_STATES: u8 = 110;
     pub const CONFIRM_BRANCH: u8 = 122;
+    pub const COVER_CHANGES: u8 = 136;
     pub const STORE_SPARES: u8 = 166;
     pub const FIND_ENCODINGS: u8 = 179;
     pub const LIST_ENCODING_CHANGES: u8 = 175;
     pub const LIST_ENCODINGS: u8 = 176;
     pub const READ_PIECES: u8 = 178;
+    pub const GET_SINGLE_HEADS: u8 = 210;
 }
 
 /// What a rule may know about a message.

@@ -57,11 +57,12 @@ pub(crate) struct Client {
 
 impl Client {
     pub async fn run_operations(mut self, end_time: Instant) {
-        let mut checkout = None;
+        let (mut checkout, mut file_checkout) = (None, None);
         while Instant::now() < end_time {
             sleep(draw_ms(0..self.workload.think_time_max_ms)).await;
             if draw_bool(0.05) {
                 (self.site, checkout) = (draw_item(&self.world.list_sites(|_| true)), None);
+                file_checkout = None;
             }
             let (world, machine, depot) = (&self.world, self.draw_machine(), self.draw_depot());
             let path = self.draw_path(&depot);
@@ -78,8 +79,18 @@ impl Client {
                         drop(world.read_version(&machine, id).await);
                     }
                 }
+                8 if draw_bool(0.3) => {
+                    drop(world.check_single_heads(&machine, &[path, self.draw_path(&depot)]).await);
+                }
                 8 => drop(world.read_heads(&machine, &path).await),
                 9 => drop(world.read_log(&machine, &path).await),
+                10 if draw_bool(0.5) => {
+                    let followed = match file_checkout.take() {
+                        Some(previous) => world.follow_feed(&machine, previous).await,
+                        None => world.list_files(&machine, path.as_str()).await,
+                    };
+                    file_checkout = followed.ok();
+                }
                 10 => drop(world.list_files(&machine, "").await),
                 11 => self.save_as(&depot).await,
                 12 => self.rename_file(path, self.draw_path(&depot)).await,

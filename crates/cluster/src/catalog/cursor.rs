@@ -10,23 +10,46 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::state::CatalogReader;
+use crate::api::LastNumbers;
 use crate::rpc::{Failure, Outcome, Request, View, decode_value, encode_value};
 
 const CODE_BYTES: usize = 16;
+/// A cursor of an earlier release lacks up to this many last fields. A zero byte makes each empty.
+const ABSENT_FIELD_COUNT_MAX: usize = 3;
 
 /// One state of one replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Pin {
     pub node: Name,
     pub position: LogPosition,
-    /// Other replicas that were found in the same state of the partition.
+    /// The other replicas of the quorum at which a feed can continue from this state.
     #[serde(skip)]
-    pub equals: Vec<Pin>,
+    pub alternatives: Vec<FeedStart>,
+    /// For a feed: the numbers of its depot whose changes this state includes.
+    #[serde(skip)]
+    pub last_numbers: LastNumbers,
+}
+
+/// A state of one replica that has no change of a feed's prefix but those that its reader has seen.
+#[derive(Clone, Debug)]
+pub(super) struct FeedStart {
+    pub node: Name,
+    pub position: LogPosition,
+    /// The sequence from which the replica has all of those. If it loses that, a feed from `position`
+    /// would hide the loss.
+    pub required_sequence: u64,
+}
+
+impl FeedStart {
+    pub fn new(node: &Name, position: LogPosition) -> Self {
+        Self { node: node.clone(), position, required_sequence: position.sequence }
+    }
 }
 
 impl Pin {
     pub fn new(node: &Name, position: LogPosition) -> Self {
-        Self { node: node.clone(), position, equals: Vec::new() }
+        let (alternatives, last_numbers) = Default::default();
+        Self { node: node.clone(), position, alternatives, last_numbers }
     }
 }
 
@@ -58,7 +81,8 @@ impl CatalogReader {
             let (payload, code) = bytes.split_last_chunk::<CODE_BYTES>()?;
             // Hashes compare in constant time.
             let is_valid = blake3::hash(code) == blake3::hash(&self.compute_code(scope, payload));
-            decode_value(is_valid.then_some(payload)?).ok()
+            decode_value(&[is_valid.then_some(payload)?, &[0; ABSENT_FIELD_COUNT_MAX]].concat())
+                .ok()
         };
         decode().ok_or_else(|| {
             let (kind, subject) = scope;

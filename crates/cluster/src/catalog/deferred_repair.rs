@@ -63,7 +63,7 @@ impl CatalogReader {
         if let Some(peer) = view.find_peer(&pin.node) {
             let pull = async {
                 self.pull_partitions(view, &pin.node, &[*partition]).await?;
-                self.rpc.call_peer(view, &peer, GetSnapshot(Vec::new())).await
+                self.rpc.call_peer(view, &peer, GetSnapshot::new(Vec::new())).await
             };
             match pull.await {
                 Ok(snapshot) if snapshot.position.session == pin.position.session => return Ok(()),

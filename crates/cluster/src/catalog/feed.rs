@@ -1,17 +1,18 @@
 //! The change feed: the files whose heads changed between two states of one replica.
 //!
-//! A cursor also names the other replicas that were in the same state, so the feed continues at one of
-//! them if its replica fails. An older state would not do: it can survive a restore from a backup.
+//! A cursor mostly names a whole quorum, so the feed continues at whichever of its replicas answers
+//! first. Each must still have all that the reader has seen: an older state can survive a loss.
 
 use std::sync::Arc;
 
-use deltastore_model::{ErrorCode, FileHeads, Name, Partition, PathPrefix, PathSet, Result};
+use deltastore_model::{ErrorCode, FileHeads, Partition, PathPrefix, PathSet, Result};
 use deltastore_store::{Catalog, FeedOffset, LogPosition};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use super::cursor::{Pin, create_expiry_error};
+use super::cursor::{FeedStart, Pin, create_expiry_error};
 use super::omitted_heads::OmittedHeads;
+use super::snapshot::FeedScope;
 use super::state::CatalogReader;
 use crate::api::FeedPage;
 use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, View, retry_until, run_until};
@@ -24,12 +25,19 @@ struct FeedCursor {
     after: Pin,
     /// The state that the remaining pages of one round describe.
     as_of: Option<LogPosition>,
+    alternatives: Vec<Pin>,
+    /// See `FeedOffset`.
+    folded_path: String,
+    /// Those of `alternatives`; see `FeedStart`.
+    required_sequences: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListChanges {
     paths: PathSet,
     after: LogPosition,
+    /// See `FeedStart`.
+    required_sequence: u64,
     /// See `FeedOffset`.
     folded_path: String,
     as_of: LogPosition,
@@ -41,7 +49,7 @@ impl Request for ListChanges {
     type Reply = (Vec<FileHeads>, OmittedHeads, FeedOffset);
 
     async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { paths, after, folded_path, as_of, limit } = self;
+        let Self { paths, after, required_sequence, folded_path, as_of, limit } = self;
         let limit = limit.clamp(1, FEED_PAGE_COUNT_MAX);
         let read = move |catalog: &Catalog| {
             let offset = FeedOffset { sequence: after.sequence, folded_path };
@@ -50,14 +58,50 @@ impl Request for ListChanges {
             let omitted = OmittedHeads::split_files(&mut files);
             Ok((files, omitted, next))
         };
-        reader.read_at_positions(vec![after, as_of], false, read).await
+        let required = LogPosition { sequence: required_sequence, ..after };
+        reader.read_at_positions(vec![required, as_of], false, read).await
     }
 }
 
 impl CatalogReader {
     pub(super) fn create_feed_cursor(&self, prefix: &PathPrefix, pin: &Pin) -> String {
-        let cursor = FeedCursor { after: pin.clone(), as_of: None };
-        self.encode_cursor(("feed", prefix.as_str()), &(cursor, &pin.equals))
+        self.encode_feed_cursor(prefix, pin, None, String::new())
+    }
+
+    fn encode_feed_cursor(
+        &self,
+        prefix: &PathPrefix,
+        after: &Pin,
+        as_of: Option<LogPosition>,
+        folded_path: String,
+    ) -> String {
+        let split_start =
+            |start: &FeedStart| (Pin::new(&start.node, start.position), start.required_sequence);
+        let (alternatives, required_sequences) = after.alternatives.iter().map(split_start).unzip();
+        let cursor = FeedCursor {
+            after: after.clone(),
+            as_of,
+            alternatives,
+            folded_path,
+            required_sequences,
+        };
+        self.encode_cursor(("feed", prefix.as_str()), &cursor)
+    }
+
+    /// Returns the starts of `text`, its `FeedCursor::as_of` and its `FeedCursor::folded_path`.
+    fn decode_feed_cursor(
+        &self,
+        prefix: &PathPrefix,
+        text: &str,
+    ) -> Result<(Vec<FeedStart>, Option<LogPosition>, String)> {
+        let FeedCursor { after, as_of, alternatives, folded_path, required_sequences } =
+            self.decode_cursor(("feed", prefix.as_str()), text)?;
+        let pins = [after].into_iter().chain(alternatives);
+        let mut starts = Vec::from_iter(pins.map(|pin| FeedStart::new(&pin.node, pin.position)));
+        for (start, sequence) in starts[1..].iter_mut().zip(required_sequences) {
+            start.required_sequence = sequence;
+        }
+        Ok((starts, as_of, folded_path))
     }
 
     /// Returns about `limit` of the files with `prefix` that changed after `cursor`, which comes
@@ -83,28 +127,24 @@ impl CatalogReader {
             let message = format!("prefix={:?} names no depot; add a '/'", prefix.as_str());
             ErrorCode::InvalidRequest.with_message(message)
         })?;
-        let scope = ("feed", prefix.as_str());
-        // Each of the last two fields may be absent.
-        let decode_single =
-            |_| self.decode_cursor(scope, cursor).map(|cursor| (cursor, Vec::new()));
-        let decode_pair = |_| {
-            let pair = self.decode_cursor(scope, cursor).or_else(decode_single);
-            pair.map(|pair| (pair, String::new()))
-        };
-        let ((FeedCursor { after, mut as_of }, others), folded_path): ((_, Vec<Pin>), String) =
-            self.decode_cursor(scope, cursor).or_else(decode_pair)?;
+        let (mut starts, mut as_of, folded_path) = self.decode_feed_cursor(prefix, cursor)?;
         let partition = self.rpc.get_view().layout.get_partition(depot);
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        for after in [after].into_iter().chain(others) {
+        while let [first, ..] = &starts[..] {
+            let names = &Vec::from_iter(starts.iter().map(|start| start.node.clone()));
+            let pin_replica = |_| self.pin_replica(partition, FeedScope { prefix, names });
             let pin = match as_of.take() {
-                Some(position) => Some(Pin::new(&after.node, position)),
-                None => retry_until(deadline, |_| self.pin_replica(partition, &after.node)).await?,
+                Some(position) => Pin::new(&first.node, position),
+                None => retry_until(deadline, pin_replica).await?,
             };
-            let Some(Pin { position: as_of, mut equals, .. }) = pin else { continue };
+            let Some(index) = names.iter().position(|name| *name == pin.node) else { break };
+            let Pin { node, position: as_of, mut alternatives, last_numbers } = pin;
+            let FeedStart { position: after, required_sequence, .. } = starts.remove(index);
             let (paths, folded_path) = (paths.clone(), folded_path.clone());
-            let request = ListChanges { paths, after: after.position, folded_path, as_of, limit };
+            let request =
+                ListChanges { paths, after, required_sequence, folded_path, as_of, limit };
             let view = self.rpc.get_view();
-            let outcome = timeout_at(deadline, self.call_pinned(&view, &after.node, request)).await;
+            let outcome = timeout_at(deadline, self.call_pinned(&view, &node, request)).await;
             let Ok((mut files, omitted, FeedOffset { sequence, folded_path })) =
                 outcome.map_err(|_| Failure::from_timeout())?
             else {
@@ -112,26 +152,25 @@ impl CatalogReader {
             };
             run_until(deadline, self.restore_heads(&mut files, &omitted)).await?;
             let has_more = sequence < as_of.sequence;
-            equals.retain(|_| !has_more);
-            let after = Pin::new(&after.node, LogPosition { sequence, ..as_of });
-            let cursor = FeedCursor { after, as_of: has_more.then_some(as_of) };
-            return Ok(FeedPage {
-                files,
-                cursor: self.encode_cursor(scope, &(cursor, equals, folded_path)),
-                has_more,
-            });
+            alternatives.retain(|_| !has_more);
+            let after = Pin { alternatives, ..Pin::new(&node, LogPosition { sequence, ..as_of }) };
+            let as_of = has_more.then_some(as_of);
+            let cursor = self.encode_feed_cursor(prefix, &after, as_of, folded_path);
+            return Ok(FeedPage { files, cursor, has_more, last_numbers });
         }
         Err(create_expiry_error())
     }
 
-    /// Returns the current state of the replica `name`, or `None` if a quorum answers without it.
+    /// Returns the current state of the first replica of `feed` to answer, or that of another if a
+    /// quorum answers without them.
     async fn pin_replica(
         self: &Arc<Self>,
         partition: Partition,
-        name: &Name,
-    ) -> Outcome<Option<Pin>> {
+        feed: FeedScope<'_>,
+    ) -> Outcome<Pin> {
         let view = self.rpc.get_view();
-        let pins = self.pin_partitions(&view, view.get_site(), &[partition], Some(name)).await?;
-        Ok(pins.into_values().find(|pin| pin.node == *name))
+        let mut pins =
+            self.pin_partitions(&view, view.get_site(), &[partition], Some(feed)).await?;
+        pins.remove(&partition).ok_or(Failure::NotReady)
     }
 }

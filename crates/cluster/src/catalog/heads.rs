@@ -4,14 +4,17 @@ use std::sync::Arc;
 
 use deltastore_model::{Error, ErrorCode, FilePath, Result, Version, VersionId};
 use deltastore_store::{Catalog, LogPosition};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::cursor::{Pin, create_expiry_error};
 use super::state::CatalogReader;
-use crate::api::LogPage;
+use crate::api::{FileHead, LogPage};
 use crate::replication::{SHORT_ENTRY_COUNT, VersionKey};
-use crate::rpc::{Failure, FanOut, Outcome, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
+use crate::rpc::{
+    Failure, FanOut, Outcome, REQUEST_TIMEOUT, Replies, Request, View, retry_until, run_until,
+};
 
 /// Keeps a page of the largest versions within one message.
 const LOG_PAGE_COUNT_MAX: usize = 1000;
@@ -63,6 +66,34 @@ impl Request for GetHeads {
     }
 }
 
+/// Returns the `FileHead` of each path.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct GetSingleHeads(Vec<FilePath>);
+
+impl Request for GetSingleHeads {
+    type Handler = CatalogReader;
+    type Reply = Vec<FileHead>;
+    const IS_EPOCH_BOUND: bool = true;
+
+    async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
+        let mut heads = Vec::new();
+        for path in self.0 {
+            let request = GetHeads { path, required_ids: Vec::new(), includes_versions: true };
+            let Heads { ids, versions, .. } = request.serve(reader, view).await?;
+            heads.push(select_single_head(ids.len(), versions));
+        }
+        Ok(heads)
+    }
+}
+
+fn select_single_head(head_count: usize, mut versions: Vec<Version>) -> FileHead {
+    match (head_count, versions.pop()) {
+        (0, _) => FileHead::Absent,
+        (1, Some(version)) => FileHead::Single(version),
+        _ => FileHead::Multiple,
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetLog {
     path: FilePath,
@@ -107,6 +138,43 @@ impl CatalogReader {
         let read = |_| async { self.read_heads(&self.rpc.get_view(), path, true).await };
         let (heads, _) = retry_until(Instant::now() + REQUEST_TIMEOUT, read).await?;
         Ok((heads.ids, heads.versions))
+    }
+
+    /// Like `find_heads` for each of a few `paths`, mostly in one round and from the fastest quorum.
+    pub async fn find_single_heads(self: &Arc<Self>, paths: &[FilePath]) -> Result<Vec<FileHead>> {
+        let view = &self.rpc.get_view();
+        let mut partitions = paths.iter().map(|path| view.layout.get_partition(path.get_depot()));
+        let partition = partitions.next().filter(|&first| partitions.all(|other| other == first));
+        let find = async {
+            let mut replies: Vec<Vec<FileHead>> = Vec::new();
+            if let Some(partition) = partition {
+                let site = view.get_site();
+                let ask = |peer| self.rpc.call_peer(view, &peer, GetSingleHeads(paths.into()));
+                let is_quorum = |replies: &Replies<_>| {
+                    site.has_quorum(partition, |name| {
+                        replies.iter().any(|(peer, _)| peer.name == *name)
+                    })
+                };
+                let gather =
+                    self.rpc.gather_replies(view.get_replicas(site, partition), ask, is_quorum);
+                replies.extend(gather.await.into_iter().flatten().map(|(_, heads)| heads));
+            }
+            let replies = &replies;
+            let complete_head = async |(index, path): (usize, _)| {
+                let mut heads = replies.iter().map(|heads| heads.get(index));
+                if let Some(first) = heads.next().flatten()
+                    && heads.all(|other| other.is_some_and(|other| first.is_same_state(other)))
+                {
+                    return Ok(first.clone());
+                }
+                match self.find_heads(path).await {
+                    Err(error) if error.code == ErrorCode::NotFound => Ok(FileHead::Absent),
+                    found => found.map(|(ids, versions)| select_single_head(ids.len(), versions)),
+                }
+            };
+            try_join_all(Vec::from_iter(paths.iter().enumerate().map(complete_head))).await
+        };
+        run_until(Instant::now() + REQUEST_TIMEOUT, find).await
     }
 
     /// Returns the ids of `get_heads`, which costs far less for each head.

@@ -84,7 +84,7 @@ impl Request for ListFirstFiles {
 
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { partition, query } = self;
-        let snapshot = GetSnapshot(vec![partition]).serve(reader, view).await?;
+        let snapshot = GetSnapshot::new(vec![partition]).serve(reader, view).await?;
         let positions = BTreeMap::from([(partition, snapshot.position)]);
         Ok((snapshot, ListFiles { query, positions }.serve(reader, view).await?))
     }

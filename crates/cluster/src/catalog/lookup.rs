@@ -314,7 +314,7 @@ impl CatalogReader {
                 }
             }
         };
-        if self.rpc.try_in_order(local_replicas, ask_locally).await.is_ok() {
+        if self.rpc.try_hedged(local_replicas, ask_locally).await.is_ok() {
             return Ok(());
         }
         let required_sites = list_required_sites(view);

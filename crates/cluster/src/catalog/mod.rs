@@ -21,7 +21,7 @@ pub(crate) use copies::ListCopies;
 pub(crate) use feed::ListChanges;
 pub(crate) use feed_start::FindFeedStart;
 pub(crate) use hash_search::SearchHashes;
-pub(crate) use heads::{GetHeads, GetLog};
+pub(crate) use heads::{GetHeads, GetLog, GetSingleHeads};
 pub(crate) use listing::{ListFiles, ListFirstFiles};
 pub(crate) use log_export::ExportLog;
 pub(crate) use lookup::FindVersions;

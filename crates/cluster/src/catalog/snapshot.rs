@@ -3,19 +3,39 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltastore_model::{ChangeId, Name, Partition, Site};
-use deltastore_store::{LogPosition, Summary};
+use deltastore_model::{ChangeId, Name, NumberQuery, NumberedChange, Partition, PathPrefix, Site};
+use deltastore_store::{Catalog, LogPosition, Summary};
 use futures::future::{TryFutureExt, try_join_all};
 use serde::{Deserialize, Serialize};
 
-use super::cursor::Pin;
+use super::cursor::{FeedStart, Pin};
 use super::deferred_repair::DeferredRepair;
 use super::state::CatalogReader;
+use crate::api::LastNumbers;
 use crate::replication::ALL_TIMES_US;
 use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request, View};
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetSnapshot(pub(super) Vec<Partition>);
+pub(crate) struct GetSnapshot {
+    partitions: Vec<Partition>,
+    /// The depot whose last number the reply has.
+    depot: Option<String>,
+}
+
+impl GetSnapshot {
+    pub(super) fn new(partitions: Vec<Partition>) -> Self {
+        Self { partitions, depot: None }
+    }
+}
+
+/// What a feed needs of a pinned state.
+#[derive(Clone, Copy)]
+pub(super) struct FeedScope<'a> {
+    /// Only the state of these files has to be on a quorum.
+    pub prefix: &'a PathPrefix,
+    /// The replicas at which the feed can continue.
+    pub names: &'a [Name],
+}
 
 /// What the heads of a partition's files depend on: its changes, and the length of its log up to the last
 /// branch.
@@ -30,6 +50,8 @@ pub(crate) struct Snapshot {
     deferred_repairs: Vec<DeferredRepair>,
     /// The last changes up to `position`, if there is only one ready partition.
     pub(super) recent_ids: Vec<ChangeId>,
+    /// Its changes precede `position`.
+    last_number: Option<NumberedChange>,
 }
 
 impl Request for GetSnapshot {
@@ -37,27 +59,32 @@ impl Request for GetSnapshot {
     type Reply = Snapshot;
     const IS_EPOCH_BOUND: bool = true;
 
-    async fn serve(mut self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Snapshot> {
-        let start_id = reader.replica.get_start_id();
-        self.0.retain(|&partition| reader.replica.check_ready(view, partition).is_ok());
-        let before = reader.summarize_states(&self.0)?;
+    async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Snapshot> {
+        let (Self { mut partitions, depot }, start_id) = (self, reader.replica.get_start_id());
+        partitions.retain(|&partition| reader.replica.check_ready(view, partition).is_ok());
+        let last_number = reader.catalog.access_store(|catalog: &Catalog| {
+            depot.map_or(Ok(None), |depot| catalog.find_numbered_change(&depot, NumberQuery::Last))
+        })?;
+        let before = reader.summarize_states(&partitions)?;
         let position = reader.catalog.get_position();
-        let recent_ids = match self.0[..] {
+        let recent_ids = match partitions[..] {
             [index] => reader.catalog.access_store(|catalog| catalog.list_recent_changes(index))?,
             _ => Vec::new(),
         };
-        let after = reader.summarize_states(&self.0)?;
+        let after = reader.summarize_states(&partitions)?;
         reader.replica.check_start(start_id)?;
-        let deferred_repairs: Vec<_> =
-            self.0.iter().flat_map(|&partition| reader.list_deferred_repairs(partition)).collect();
+        let deferred_repairs: Vec<_> = partitions
+            .iter()
+            .flat_map(|&partition| reader.list_deferred_repairs(partition))
+            .collect();
         let summarize = |partition| {
             let summary = after.get(&partition);
             let is_valid = before.get(&partition) == summary
                 && deferred_repairs.iter().all(|repair| repair.partition != partition);
             (partition, is_valid.then(|| summary.copied().unwrap_or_default()))
         };
-        let summaries = self.0.into_iter().map(summarize).collect();
-        Ok(Snapshot { position, summaries, deferred_repairs, recent_ids })
+        let summaries = partitions.into_iter().map(summarize).collect();
+        Ok(Snapshot { position, summaries, deferred_repairs, recent_ids, last_number })
     }
 }
 
@@ -208,18 +235,18 @@ impl CatalogReader {
     }
 
     /// Returns for each of `partitions` a state that includes every acknowledged save and is on a
-    /// quorum. The replica `preferred` is pinned if it is healthy, ready and can be repaired.
+    /// quorum. For a `feed`, one of its replicas is pinned if that is healthy, ready and can be repaired.
     pub(super) async fn pin_partitions(
         self: &Arc<Self>,
         view: &Arc<View>,
         site: &Site,
         partitions: &[Partition],
-        preferred: Option<&Name>,
+        feed: Option<FeedScope<'_>>,
     ) -> Outcome<BTreeMap<Partition, Pin>> {
         let mut groups = view.group_by_replica([site], partitions);
         let mut first_failure = None;
         loop {
-            match self.pin_among_replicas(view, (site, partitions), &groups, preferred).await {
+            match self.pin_among_replicas(view, (site, partitions), &groups, feed).await {
                 Ok(Some(pins)) => return Ok(pins),
                 Ok(None) => break,
                 Err((_, failure)) if failure.is_final() => return Err(failure),
@@ -257,7 +284,8 @@ impl CatalogReader {
         let peers = view.get_replicas(site, partition);
         let repair = async |peer: &Arc<Peer>, source: &Arc<Peer>, uses_reserve: bool| {
             // A source stands for the states that it has yet to copy, too.
-            let snapshot = self.rpc.call_peer(view, source, GetSnapshot(vec![partition])).await?;
+            let snapshot =
+                self.rpc.call_peer(view, source, GetSnapshot::new(vec![partition])).await?;
             let request = RepairFrom {
                 sources: vec![source.name.clone()],
                 partitions: vec![partition],
@@ -317,15 +345,17 @@ impl CatalogReader {
         view: &Arc<View>,
         (site, partitions): (&Site, &[Partition]),
         groups: &BTreeMap<Name, Vec<Partition>>,
-        preferred: Option<&Name>,
+        feed: Option<FeedScope<'_>>,
     ) -> Result<Option<BTreeMap<Partition, Pin>>, RepairFailure> {
-        let preferred = preferred.filter(|name| groups.contains_key(*name));
-        let preferred = preferred.and_then(|name| view.find_peer(name));
-        let preferred = preferred.filter(|peer| peer.get_health() == Health::Healthy);
+        let prefix = feed.map(|feed| feed.prefix);
+        let mut preferred = view.get_peers(feed.iter().flat_map(|feed| feed.names));
+        preferred
+            .retain(|peer| groups.contains_key(&peer.name) && peer.get_health() == Health::Healthy);
         let is_preferred =
-            |peer: &Arc<Peer>| preferred.as_ref().is_some_and(|other| Arc::ptr_eq(peer, other));
+            |peer: &Arc<Peer>| preferred.iter().any(|other| Arc::ptr_eq(peer, other));
         let ask = |peer: Arc<Peer>| {
-            let request = GetSnapshot(groups[&peer.name].clone());
+            let depot = prefix.and_then(PathPrefix::get_depot).map(String::from);
+            let request = GetSnapshot { partitions: groups[&peer.name].clone(), depot };
             let is_awaited = is_preferred(&peer);
             async move {
                 if is_awaited {
@@ -336,12 +366,14 @@ impl CatalogReader {
             }
         };
         let is_sufficient = |replies: &Replies<Snapshot>| {
-            (preferred.is_none() || replies.iter().any(|(peer, _)| is_preferred(peer)))
+            let mut answers = replies.iter().filter(|(peer, _)| is_preferred(peer));
+            (answers.clone().count() == preferred.len()
+                || answers.any(|(_, snapshot)| !snapshot.summaries.is_empty()))
                 && partitions.iter().all(|&index| select_quorum(site, index, replies).is_some())
         };
         let replies =
             self.rpc.gather_replies(view.get_peers(groups.keys()), ask, is_sufficient).await;
-        // A quorum without the preferred replica will do, and `select_quorum` checks for one.
+        // A quorum without a preferred replica will do, and `select_quorum` checks for one.
         let mut replies = replies.unwrap_or_else(|insufficient| insufficient.0);
         replies.sort_by_key(|(peer, _)| !is_preferred(peer));
 
@@ -351,13 +383,19 @@ impl CatalogReader {
             let get_summary = |index: usize| replies[index].1.summaries[&partition];
             let first = get_summary(quorum[0]);
             if quorum[1..].iter().all(|&index| first.is_some() && get_summary(index) == first) {
-                let create_pin =
-                    |&index: &usize| Pin::new(&replies[index].0.name, replies[index].1.position);
-                let equals = quorum[1..].iter().map(create_pin).collect();
-                pins.insert(partition, Pin { equals, ..create_pin(&quorum[0]) });
+                let create_start = |&index: &usize| {
+                    FeedStart::new(&replies[index].0.name, replies[index].1.position)
+                };
+                let alternatives = quorum[1..].iter().map(create_start).collect();
+                let (peer, snapshot) = &replies[quorum[0]];
+                pins.insert(
+                    partition,
+                    Pin { alternatives, ..Pin::new(&peer.name, snapshot.position) },
+                );
             } else if let ([_], &[first, second]) = (partitions, &quorum[..])
                 && let pair = [&replies[first], &replies[second]]
-                && let Some(pin) = Box::pin(self.pin_recent_difference(view, partition, pair)).await
+                && let Some(pin) =
+                    Box::pin(self.pin_recent_difference(view, (partition, prefix), pair)).await
             {
                 pins.insert(partition, pin);
             } else {
@@ -370,6 +408,12 @@ impl CatalogReader {
             repair_futures.push(self.repair_quorum(view, peers, partitions));
         }
         pins.extend(try_join_all(repair_futures).await?.into_iter().flatten());
+        for (&partition, pin) in pins.iter_mut().filter(|_| feed.is_some()) {
+            let quorum = select_quorum(site, partition, &replies).into_iter().flatten();
+            let numbers = quorum
+                .map(|index| Some((replies[index].0.name.clone(), replies[index].1.last_number?)));
+            pin.last_numbers = LastNumbers(Option::from_iter(numbers).unwrap_or_default());
+        }
         Ok(Some(pins))
     }
 

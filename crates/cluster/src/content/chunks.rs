@@ -16,7 +16,7 @@ use deltastore_scheduler::JobContext;
 use deltastore_store::cache::{CacheItem, CacheKey, CachedValue};
 use deltastore_store::{Blob, BlobWriter, ContentStore, DeltaKinds, Encoded, Links, StoreError};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::name::{BULK_BYTES_MIN, ContentName};
@@ -73,6 +73,8 @@ pub(crate) struct ReadChunk {
     fetches_if_absent: bool,
     /// False only if the bytes go to one client, which verifies them, and into no cache.
     is_verified: bool,
+    /// Whether the receiver counts as lacking the content unless this is a whole stored representation.
+    is_second_attempt: bool,
 }
 
 impl Request for ReadChunk {
@@ -89,7 +91,7 @@ impl Request for ReadChunk {
     }
 
     async fn serve(self, reader: &Arc<ContentReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { name, index, is_verified, .. } = self;
+        let Self { name, index, is_verified, is_second_attempt, .. } = self;
         reader.check_purge(name)?;
         if let (Selection::Cheapest(expected), Some(base)) = (&self.selection, self.base)
             && let Some(links) = reader.find_cached_deltas(name, base, expected.as_ref())
@@ -118,6 +120,8 @@ impl Request for ReadChunk {
         let read_stored = move |reader: &ContentReader| {
             reader.store.access_readable(name.get_id(), |store| {
                 let (base, links) = self.open_stored_links(store)?;
+                let is_whole = |links: &Links| describe_links(links).get_length(0) <= CHUNK_BYTES;
+                let links = links.filter(|links| !is_second_attempt || is_whole(links));
                 let read = || links.map(|links| read_chunk(links, index, is_verified)).transpose();
                 Ok((base, store.read_and_diagnose(name.key, name.content.hash, read)?))
             })
@@ -125,6 +129,7 @@ impl Request for ReadChunk {
         let is_short = reader.executor.is_short_content(name.content.size);
         let (base, stored) = reader.executor.run_job(reader, is_short, read_stored).await?;
         let kinds = match (selection, &stored) {
+            (_, None) if is_second_attempt => return Err(Failure::Absent),
             (Selection::Single(kinds, _), None) => kinds,
             (Selection::Cheapest(_), None) if base.is_some() => DeltaKinds::PlainOrToken,
             (Selection::Stored(Some(_)), None) => return Err(Failure::Absent),
@@ -148,7 +153,16 @@ impl Request for ReadChunk {
 
 impl ReadChunk {
     pub(super) fn new(name: ContentName, selection: Selection, index: u32) -> Self {
-        Self { name, base: None, selection, index, fetches_if_absent: false, is_verified: true }
+        let (fetches_if_absent, is_verified, is_second_attempt) = (false, true, false);
+        Self {
+            name,
+            base: None,
+            selection,
+            index,
+            fetches_if_absent,
+            is_verified,
+            is_second_attempt,
+        }
     }
 
     pub(super) fn with_base(self, base: Option<&Version>) -> Self {
@@ -340,7 +354,11 @@ impl ContentReader {
             }
             Ok(chunk)
         };
-        let chunk = self.try_content_sources(name, request.get_work_bytes(), read).await?;
+        let read_holders = self.try_content_sources(name, request.get_work_bytes(), read);
+        if matches!(request.selection, Selection::Cheapest(None)) && index == 0 {
+            return self.read_beside_spare(request, read_holders).await;
+        }
+        let chunk = read_holders.await?;
         let (Selection::Cheapest(Some(expected)) | Selection::Single(_, Some(expected))) =
             &request.selection
         else {
@@ -350,6 +368,25 @@ impl ContentReader {
             return Ok(chunk);
         }
         Ok(Box::pin(self.continue_representation(request, expected)).await.ok().or(chunk))
+    }
+
+    /// Returns the first chunk of a download from `read_holders`, or from the spare copy if that is at
+    /// this node or the owner is slow. The spare's node only copies bytes.
+    async fn read_beside_spare(
+        &self,
+        request: &ReadChunk,
+        read_holders: impl Future<Output = Outcome<Option<Chunk>>>,
+    ) -> Outcome<Option<Chunk>> {
+        let view = &self.rpc.get_view();
+        let holders = view.get_holders(view.get_site(), request.name.key);
+        let read_spare = |peer: Arc<Peer>| {
+            let call = ReadChunk { is_verified: true, is_second_attempt: true, ..request.clone() };
+            self.rpc.call_peer(view, &peer, call)
+        };
+        let Some(own) = holders.get(1).filter(|peer| peer.is_self) else {
+            return self.rpc.run_hedged(&holders, read_holders, read_spare).await;
+        };
+        read_spare(own.clone()).or_else(|_| read_holders).await
     }
 
     /// Returns a chunk from the local holder that has `expected`. An owner and a spare copy may have

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{ChangeNumber, ClosedTimes, ErrorCode, NumberQuery, NumberedChange, Result};
+use deltastore_model::{
+    ChangeNumber, ClosedTimes, ErrorCode, Name, NumberQuery, NumberedChange, Result,
+};
 use deltastore_store::Catalog;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -12,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::commands::Command;
 use super::state::DepotLog;
+use crate::api::LastNumbers;
 use crate::replication::LearnLog;
 use crate::rpc::{
     Failure, FanOut, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until,
@@ -22,7 +25,7 @@ const CLOSE_CONCURRENCY: usize = 128;
 const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a read waits for a quorum to apply a number that one replica has applied.
 const QUORUM_APPLY_TIMEOUT: Duration = Duration::from_secs(1);
-/// The pause between two index lookups of a long poll.
+/// The longest pause between two index lookups of a long poll.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Answers `query` from the entries that a ready replica has applied.
@@ -47,7 +50,8 @@ impl Request for FindNumber {
 
     async fn serve(self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let Self { depot, query, announcement, after } = self;
-        let start_id = log.replica.check_ready(view, view.layout.get_partition(&depot))?;
+        let partition = view.layout.get_partition(&depot);
+        let start_id = log.replica.check_ready(view, partition)?;
         let is_decided = announcement.is_some();
         if let Some(announcement) = announcement {
             announcement.serve(&log.replicator, view).await?;
@@ -69,6 +73,7 @@ impl Request for FindNumber {
             return Ok(found);
         }
         let deadline = Instant::now() + LONG_POLL_TIMEOUT;
+        let mut applications = log.replicator.logs.subscribe_to_applications(partition)?;
         loop {
             let found =
                 log.catalog.access_store(|catalog| catalog.find_numbered_change(&depot, query))?;
@@ -77,7 +82,7 @@ impl Request for FindNumber {
             if !is_awaited || Instant::now() >= deadline {
                 return Ok(found);
             }
-            sleep(LOOKUP_INTERVAL).await;
+            let _ = timeout(LOOKUP_INTERVAL, applications.changed()).await;
         }
     }
 }
@@ -242,21 +247,38 @@ impl DepotLog {
         Ok(found.map(|(_, change)| change))
     }
 
-    /// Returns whether a quorum of this site applies `number` within `QUORUM_APPLY_TIMEOUT`.
-    async fn wait_for_quorum(&self, view: &Arc<View>, depot: &str, number: ChangeNumber) -> bool {
-        let (query, after) = (NumberQuery::Last, number.checked_sub(1));
+    /// Returns the highest of `numbers`, those of a quorum, if a quorum applies it within
+    /// `QUORUM_APPLY_TIMEOUT`, and else the lowest.
+    pub async fn confirm_quorum_number(
+        &self,
+        depot: &str,
+        LastNumbers(numbers): LastNumbers,
+    ) -> Option<NumberedChange> {
+        let changes = || numbers.iter().map(|(_, change)| *change);
+        let highest = changes().max_by_key(|change| change.number)?;
+        let had_highest = |name: &Name| {
+            numbers.iter().any(|(other, change)| other == name && change.number == highest.number)
+        };
+        let (query, after) = (NumberQuery::Last, highest.number.checked_sub(1));
         let request = FindNumber { depot: depot.into(), query, announcement: None, after };
+        let view = &self.rpc.get_view();
         let (site, partition) = (view.get_site(), view.layout.get_partition(depot));
-        let ask = |peer: Arc<Peer>| self.rpc.call_peer(view, &peer, request.clone());
         let is_quorum = |replies: &Replies<Option<NumberedChange>>| {
             site.has_quorum(partition, |name| {
-                replies.iter().any(|(peer, last)| {
-                    peer.name == *name && last.is_some_and(|last| last.number >= number)
-                })
+                had_highest(name)
+                    || replies.iter().any(|(peer, last)| {
+                        peer.name == *name && last.is_some_and(|last| last.number >= highest.number)
+                    })
             })
         };
-        let gather = self.rpc.gather_replies(view.get_replicas(site, partition), ask, is_quorum);
-        timeout(QUORUM_APPLY_TIMEOUT, gather).await.is_ok_and(|replies| replies.is_ok())
+        // This node is first, and has mostly applied the number since, so that no call is sent.
+        let mut peers = view.get_replicas(site, partition);
+        peers.retain(|peer| !had_highest(&peer.name) && !is_quorum(&Vec::new()));
+        let ask = |peer: Arc<Peer>| self.rpc.call_peer(view, &peer, request.clone());
+        match timeout(QUORUM_APPLY_TIMEOUT, self.rpc.gather_replies(peers, ask, is_quorum)).await {
+            Ok(Ok(_)) => Some(highest),
+            _ => changes().min_by_key(|change| change.number),
+        }
     }
 
     /// Returns a recent number that a whole quorum of this site has applied, so that every later
@@ -265,19 +287,9 @@ impl DepotLog {
         let find = |_| async {
             let view = self.rpc.get_view();
             let replies = self.gather_answers(&view, depot, NumberQuery::Last, None).await?;
-            let answers = Vec::from_iter(replies.into_iter().map(|(_, last)| last));
-            let get_number = |last: &Option<NumberedChange>| last.map(|last| last.number);
-            let lowest = answers.iter().copied().min_by_key(get_number).flatten();
-            let highest = match answers.into_iter().max_by_key(get_number).flatten() {
-                Some(highest) => highest,
-                None => self.locate_number(depot, NumberQuery::Last).await?.1,
-            };
-            if get_number(&lowest) == Some(highest.number)
-                || self.wait_for_quorum(&view, depot, highest.number).await
-            {
-                return Ok(highest);
-            }
-            lowest.ok_or(Failure::NotReady)
+            let numbers = replies.into_iter().map(|(peer, last)| Some((peer.name.clone(), last?)));
+            let numbers = LastNumbers(Option::from_iter(numbers).unwrap_or_default());
+            self.confirm_quorum_number(depot, numbers).await.ok_or(Failure::NotReady)
         };
         Ok(retry_until(Instant::now() + REQUEST_TIMEOUT, find).await?)
     }

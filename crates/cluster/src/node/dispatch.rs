@@ -11,8 +11,8 @@ use super::Node;
 use crate::announcement::{AnnounceRecords, ListRecordPaths};
 use crate::audit::RunPass;
 use crate::catalog::{
-    CoverChanges, ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog, GetSnapshot,
-    ListChanges, ListCopies, ListFiles, ListFirstFiles, RepairFrom, SearchHashes,
+    CoverChanges, ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog, GetSingleHeads,
+    GetSnapshot, ListChanges, ListCopies, ListFiles, ListFirstFiles, RepairFrom, SearchHashes,
 };
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
@@ -185,6 +185,7 @@ define_request_kinds! {
     134 => GetStamp at replicator,
     135 => ListIrregularFiles at trees,
     136 => CoverChanges at catalog_reader,
+    210 => GetSingleHeads at catalog_reader,
     190 => GetTreeDigests at trees,
     191 => StoreBatch at participant,
     192 => ReplicateBatch at participant,

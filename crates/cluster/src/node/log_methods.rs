@@ -10,6 +10,7 @@ use deltastore_store::LockQuery;
 use tokio::time::Instant;
 
 use super::Node;
+use crate::api::LastNumbers;
 use crate::depot_log::{AncestryEdge, CreatedBranch, PreparedBranch};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 
@@ -45,6 +46,16 @@ impl Node {
     /// Returns a recent number whose changes every later listing or feed of this site includes.
     pub async fn find_quorum_number(&self, depot: &str) -> Result<NumberedChange> {
         self.depot_log.find_quorum_number(depot).await
+    }
+
+    /// Like `find_quorum_number`, from the `numbers` of a feed, and mostly without a request. The
+    /// pages of that feed include its changes. It is `None` if the feed has no numbers.
+    pub async fn confirm_quorum_number(
+        &self,
+        depot: &str,
+        numbers: LastNumbers,
+    ) -> Option<NumberedChange> {
+        self.depot_log.confirm_quorum_number(depot, numbers).await
     }
 
     /// Returns a last number that includes every save that this site has acknowledged. With up to

@@ -15,8 +15,8 @@ use futures::Stream;
 
 use super::Node;
 use crate::api::{
-    EntryRequest, FeedPage, Inspection, ListPage, ListRequest, LogPage, SaveOutcome, SavedVersion,
-    SiteCheck, StageRequest, StagedContent, UploadPlan,
+    EntryRequest, FeedPage, FileHead, Inspection, ListPage, ListRequest, LogPage, SaveOutcome,
+    SavedVersion, SiteCheck, StageRequest, StagedContent, UploadPlan,
 };
 use crate::content::{Chunk, ContentStream, StreamedEncoding, UploadRelay, UploadStream};
 use crate::worker::WorkerStatus;
@@ -90,6 +90,11 @@ impl Node {
     /// Returns the ids of `get_heads`, and their versions unless there are many.
     pub async fn find_heads(&self, path: &FilePath) -> Result<(Vec<VersionId>, Vec<Version>)> {
         self.catalog_reader.find_heads(path).await
+    }
+
+    /// Like `find_heads` for each of a few `paths`, mostly in one round.
+    pub async fn find_single_heads(&self, paths: &[FilePath]) -> Result<Vec<FileHead>> {
+        self.catalog_reader.find_single_heads(paths).await
     }
 
     /// Returns the versions `ids` of `path`, which `find_heads` has reported.

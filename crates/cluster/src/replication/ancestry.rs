@@ -423,6 +423,6 @@ impl Replicator {
                 Fetched::Branch(head) => Err(MissingBranch { partition, head, source }),
             })
         };
-        self.rpc.try_in_order(sources.collect(), fetch).await
+        self.rpc.try_hedged(sources.collect(), fetch).await
     }
 }

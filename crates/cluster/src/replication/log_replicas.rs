@@ -52,6 +52,11 @@ impl LogReplicas {
         replica.ok_or_else(|| Failure::Malformed(format!("partition={partition} is unknown")))
     }
 
+    /// Returns a channel that signals when entries of the log of `partition` have been applied.
+    pub fn subscribe_to_applications(&self, partition: Partition) -> Outcome<watch::Receiver<()>> {
+        Ok(self.get_replica(partition)?.applications.subscribe())
+    }
+
     pub(super) fn get_partition(&self, depot: &str) -> Partition {
         Layout::compute_partition(depot, self.replicas.len())
     }

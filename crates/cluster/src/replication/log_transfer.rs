@@ -263,7 +263,7 @@ impl Replicator {
                 Err(Failure::Absent)
             }
         };
-        let (mut entries, peer) = self.rpc.try_in_order(peers, fetch).await?;
+        let (mut entries, peer) = self.rpc.try_hedged(peers, fetch).await?;
         // The changes of the entries after a branch may depend on it.
         let branch_index = entries.iter().position(|entry| entry.get_branch().is_some());
         entries.truncate(branch_index.map_or(usize::MAX, |index| index + 1));

@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 use super::encoding::{decode_value, encode_value};
 use super::failure::{Failure, Outcome};
+use super::hedge::HedgeBudget;
 use super::peer::{Health, Peer, SILENCE_MARGIN, SUSPICION_GRACE};
 use super::request::{
     CALL_TIMEOUT, Header, PROTOCOL_VERSION, REQUEST_TIMEOUT, Request, RequestKind,
@@ -116,6 +117,8 @@ pub(crate) struct Rpc {
     /// The peers whose addresses were logged as those of other nodes.
     #[new(default)]
     misaddressed_names: Mutex<BTreeSet<Name>>,
+    #[new(default)]
+    pub(super) hedge_budget: HedgeBudget,
     #[new(default)]
     observers: OnceLock<Vec<Weak<dyn EpochObserver>>>,
     /// By request kind. They are weak, because each handler owns this component.
@@ -259,6 +262,9 @@ impl Rpc {
         let timeout = base_timeout + compute_transfer_timeout(request.get_work_bytes());
         let kind = if peer.is_remote { "wan_call" } else { "call" };
         let phase = Phase::start(kind, || format!("{} {}", std::any::type_name::<R>(), peer.name));
+        if !peer.is_remote {
+            self.hedge_budget.record_call();
+        }
         if peer.is_self {
             return Box::pin(async move {
                 let _phase = phase;

@@ -4,6 +4,7 @@ mod call;
 mod encoding;
 mod failure;
 mod fan_out;
+mod hedge;
 mod peer;
 mod request;
 mod view;

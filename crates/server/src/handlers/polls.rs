@@ -1,12 +1,13 @@
 //! One request for the rights, the change number and the feeds that a sync needs.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::time::Duration;
 
-use deltastore_cluster::FeedPage;
+use deltastore_cluster::{FeedPage, FileHead, LastNumbers};
 use deltastore_model::api::*;
 use deltastore_model::{ErrorCode, NumberQuery, NumberedChange, PathPrefix, PathRange, Result};
-use futures::future::{OptionFuture, try_join_all};
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
@@ -36,17 +37,8 @@ async fn find_position(call: &Call, depot: &str, query: NumberQuery) -> Result<D
     change.map_err(create_error)?.map(describe_position)
 }
 
-async fn check_continuity(
-    call: &Call,
-    depot: &str,
-    known: &DepotPosition,
-    last: Option<&DepotPosition>,
-) -> Continuity {
-    let current = match last.filter(|last| last.number == known.number) {
-        Some(last) => Ok(last.clone()),
-        None => find_position(call, depot, NumberQuery::Number(known.number)).await,
-    };
-    match current {
+async fn check_continuity(call: &Call, depot: &str, known: &DepotPosition) -> Continuity {
+    match find_position(call, depot, NumberQuery::Number(known.number)).await {
         Ok(current) if current == *known => Continuity::Intact,
         Err(error) if error.code != ErrorCode::NotFound => Continuity::Unknown,
         _ => Continuity::Broken,
@@ -90,17 +82,22 @@ async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Opt
     }
 }
 
-/// Returns the first page of each of `feeds`, and the memory of their files. From the one that
+#[derive(Default)]
+struct Feeds {
+    replies: Vec<Option<FeedReply>>,
+    /// The memory of their files.
+    byte_count: usize,
+    /// Those of the last page that was read.
+    last_numbers: LastNumbers,
+}
+
+/// Returns the first page of each of `feeds`. From the one that
 /// exceeds `FEED_BYTES_MAX` on, the pages are empty and keep their cursors. The first page with
 /// files is exempt, so that every poll advances a cursor.
-async fn read_feeds(
-    call: &Call,
-    feeds: &[FeedPosition],
-    limit: usize,
-) -> Result<(Vec<Option<FeedReply>>, usize)> {
+async fn read_feeds(call: &Call, feeds: &[FeedPosition], limit: usize) -> Result<Feeds> {
     let reads = Vec::from_iter(feeds.iter().map(|feed| read_feed(call, feed, limit)));
     let mut pages = stream::iter(reads).buffered(FEED_CONCURRENCY);
-    let (mut replies, mut byte_count) = (Vec::new(), 0);
+    let Feeds { mut replies, mut byte_count, mut last_numbers } = Feeds::default();
     while let Some(page) = pages.try_next().await? {
         let page_bytes = page.as_ref().map_or(0, |page| estimate_file_bytes(&page.files));
         if byte_count > 0 && byte_count + page_bytes > FEED_BYTES_MAX {
@@ -110,25 +107,56 @@ async fn read_feeds(
         replies.push(page.map(|page| {
             let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
             files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));
+            last_numbers = page.last_numbers;
             FeedReply { files, cursor: page.cursor, has_more: page.has_more }
         }));
     }
     replies.extend(feeds[replies.len()..].iter().map(|feed| {
         Some(FeedReply { files: Vec::new(), cursor: feed.cursor.clone(), has_more: true })
     }));
-    Ok((replies, byte_count))
+    Ok(Feeds { replies, byte_count, last_numbers })
 }
 
-async fn read_heads(call: &Call, path: &str) -> Result<Option<Vec<VersionDocument>>> {
-    let find = async { call.service.node.find_heads(&call.principal.parse_readable(path)?).await };
-    let (ids, heads) = match find.await {
-        Err(error) if matches!(error.code, ErrorCode::Forbidden | ErrorCode::NotFound) => {
-            Default::default()
-        }
-        found => found?,
+/// Returns the heads of each of `paths`, unless it has several. An unreadable file has none.
+async fn read_heads(call: &Call, paths: &[String]) -> Result<Vec<Option<Vec<VersionDocument>>>> {
+    let parse_path = |path: &String| match call.principal.parse_readable(path) {
+        Err(error) if matches!(error.code, ErrorCode::Forbidden | ErrorCode::NotFound) => Ok(None),
+        path => path.map(Some),
     };
-    let heads = heads.into_iter().map(|head| Viewer::new(call).describe_version(head));
-    Ok((ids.len() <= 1).then(|| heads.collect()))
+    let paths = paths.iter().map(parse_path).collect::<Result<Vec<_>>>()?;
+    let readable_paths = Vec::from_iter(paths.iter().flatten().cloned());
+    let mut heads = call.service.node.find_single_heads(&readable_paths).await?.into_iter();
+    let describe_heads = |path: Option<_>| match path.and_then(|_| heads.next()) {
+        None | Some(FileHead::Absent) => Some(Vec::new()),
+        Some(FileHead::Single(head)) => Some(vec![Viewer::new(call).describe_version(head)]),
+        Some(FileHead::Multiple) => None,
+    };
+    Ok(paths.into_iter().map(describe_heads).collect())
+}
+
+/// Returns the last number of `depot` on a quorum, and feeds that include its changes.
+async fn read_numbered_feeds(
+    call: &Call,
+    depot: &str,
+    feeds: &[FeedPosition],
+    limit: usize,
+) -> Result<(Option<NumberedChange>, Feeds)> {
+    let node = &call.service.node;
+    let find_number =
+        async || timeout(LOG_TIMEOUT, node.find_quorum_number(depot)).await.ok()?.ok();
+    // The round that pins the state of a workspace's only feed also brings the numbers.
+    if let [feed] = feeds
+        && DepotPrefix::parse(call, &feed.prefix).is_ok_and(|prefix| prefix.depot == depot)
+    {
+        let mut read = read_feeds(call, feeds, limit).await?;
+        let last = node.confirm_quorum_number(depot, take(&mut read.last_numbers)).await;
+        if last.is_some() {
+            return Ok((last, read));
+        } else if read.replies[0].is_none() {
+            return Ok((find_number().await, read));
+        }
+    }
+    Ok((find_number().await, read_feeds(call, feeds, limit).await?))
 }
 
 fn describe_losses(call: &Call) -> Losses {
@@ -146,7 +174,7 @@ pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     check_limit("feed_count", request.feeds.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
     let limit = reserve_page(call, None)? / request.feeds.len().max(1);
     check_limit("path_count", request.paths.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
-    let heads = try_join_all(request.paths.iter().map(|path| read_heads(call, path)));
+    let heads = read_heads(call, &request.paths);
     let ((reply, feed_bytes), heads) = tokio::try_join!(read_depot(call, &request, limit), heads)?;
     if feed_bytes > FEED_BYTES_MAX {
         call.permit.raise_reservation(feed_bytes * REPLY_MEMORY_FACTOR)?;
@@ -165,19 +193,18 @@ async fn read_depot(
         Err(error) if error.code == ErrorCode::Forbidden => None,
         scope => Some(scope?.depot),
     };
-    let last = match &depot {
-        Some(depot) if !request.keeps_position => {
-            let last = timeout(LOG_TIMEOUT, call.service.node.find_quorum_number(depot)).await;
-            last.ok().and_then(Result::ok).map(describe_position)
-        }
-        _ => None,
-    };
     let known = depot.as_deref().zip(request.position.as_ref());
-    let continuity =
-        known.map(|(depot, known)| check_continuity(call, depot, known, last.as_ref()));
-    let feeds = read_feeds(call, &request.feeds, limit);
+    let continuity = known.map(|(depot, known)| check_continuity(call, depot, known));
+    let feeds = async {
+        match depot.as_deref().filter(|_| !request.keeps_position) {
+            Some(depot) => read_numbered_feeds(call, depot, &request.feeds, limit).await,
+            None => Ok((None, read_feeds(call, &request.feeds, limit).await?)),
+        }
+    };
     let (continuity, feeds) = tokio::join!(OptionFuture::from(continuity), feeds);
-    let (continuity, (feeds, feed_bytes)) = (continuity.unwrap_or(Continuity::Unknown), feeds?);
+    let (last, Feeds { replies: feeds, byte_count: feed_bytes, .. }) = feeds?;
+    let (continuity, last) =
+        (continuity.unwrap_or(Continuity::Unknown), last.map(describe_position));
     let position = select_position(request, continuity, last);
     let heads = feeds.iter().flatten().flat_map(|feed| &feed.files).flat_map(|file| &file.heads);
     let ids = BTreeSet::from_iter(heads.map(|head| head.change).chain(request.unnumbered.clone()));

@@ -57,11 +57,13 @@ impl World {
     ) -> Result<Checkout> {
         let depot = prefix.trim_end_matches('/');
         let number = self.find_quorum_number(machine, depot).await?.number;
-        let checkout = match checkout {
+        let mut checkout = match checkout {
             Some(checkout) => self.follow_feed(machine, checkout).await?,
             None if draw_bool(0.5) => self.list_files_from_tree(machine, prefix).await?,
             None => self.list_files(machine, prefix).await?,
         };
+        let number =
+            number.max(self.confirm_feed_number(machine, &mut checkout).await?.unwrap_or(0));
         count_event("syncs");
         let mut history = self.history.lock();
         let head_ids = Vec::from_iter(checkout.list_heads().iter().map(|head| head.id));

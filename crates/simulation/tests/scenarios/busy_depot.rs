@@ -14,7 +14,7 @@ use futures::future::join_all;
 use crate::support::*;
 
 /// Returns the number of requests of `kind` that the nodes of `site` send during `action`.
-async fn count_requests(
+pub async fn count_requests(
     world: &World,
     (site, kind): (&'static str, u8),
     action: impl Future,
