@@ -69,6 +69,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A caching proxy that shares what equal rights may read](decisions/proxy.md)
 - [What an unattended purge selects](decisions/purge-selection.md)
 - [Purge](decisions/purge.md)
+- [The round trips of a poll and a sync, and reads beside a slow node](decisions/read-round-trips.md)
 - [Read routes: serving popular files from other nodes' caches](decisions/read-routes.md)
 - [Rebalancing: measured overrides on top of hashing](decisions/rebalancing.md)
 - [Recompression beside saves](decisions/recompression.md)
