@@ -46,6 +46,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Filters for arrays of pixels, samples and vertices](decisions/frame-filters.md)
 - [Reads beside full replicas, and files with many heads](decisions/full-replicas.md)
 - [Letting git check out what an import saves](decisions/git-import.md)
+- [Saves beside a slow node](decisions/hedged-saves.md)
 - [The HTTP server](decisions/http-server.md)
 - [A content disk that hangs](decisions/hung-disks.md)
 - [A save while its holder hangs](decisions/hung-holder.md)

@@ -59,6 +59,9 @@ pub struct Settings {
     /// A change with this many entries is staged before its commit. Only tests change it.
     #[serde(skip)]
     pub staged_entry_count_min: usize,
+    /// The uploads that pay for one hedged request that loses. Only tests change it.
+    #[serde(skip)]
+    pub hedge_cost: u64,
 }
 
 impl Settings {
@@ -122,6 +125,7 @@ impl Default for Settings {
             repair_queue_length: 100_000,
             overlapped_change_count: 100_000,
             staged_entry_count_min: 4096,
+            hedge_cost: 32,
         }
     }
 }

@@ -144,11 +144,12 @@ impl Terms {
         for receipt in receipts {
             let entry = view.layout.find_node(&receipt.node).map(|(_, entry)| entry);
             let entry = entry.filter(|entry| entry.state != NodeState::Dead);
-            let peer = view.get_peer(entry.ok_or(Failure::Restarted)?);
+            let create_failure = || Failure::TermEnded(receipt.node.to_string());
+            let peer = view.get_peer(entry.ok_or_else(create_failure)?);
             if self.known_terms.get_entry(&peer).lock().id != Some(receipt.term) {
                 checks.push(async move {
                     let is_current = self.learn_term(view, &peer).await? == receipt.term;
-                    if is_current { Ok(()) } else { Err(Failure::Restarted) }
+                    if is_current { Ok(()) } else { Err(create_failure()) }
                 });
             }
         }

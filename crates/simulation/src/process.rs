@@ -26,6 +26,8 @@ const POLL_COUNT_MAX: u32 = 200_000;
 struct Schedule {
     is_paused: bool,
     pause_count: u64,
+    /// Added to each job that may block.
+    job_delay: Duration,
     /// The tasks that became runnable during the pause.
     wakers: Vec<Waker>,
     poll_count: u32,
@@ -74,6 +76,10 @@ impl Process {
         schedule.pause_count += u64::from(is_paused != schedule.is_paused);
         schedule.is_paused = is_paused;
         schedule.wakers.drain(..).for_each(Waker::wake);
+    }
+
+    pub fn set_job_delay(&self, delay: Duration) {
+        self.schedule.lock().job_delay = delay;
     }
 
     /// Returns a number that changes at each pause and resumption, and is odd during a pause.
@@ -154,7 +160,7 @@ impl Host for SimulatedHost {
             0 => draw_ms(20..400),
             1..100 => draw_ms(1..6),
             _ => Duration::ZERO,
-        };
+        } + self.0.schedule.lock().job_delay;
         self.spawn_task(Box::pin(async move {
             sleep_unless_zero(delay).await;
             job();

@@ -103,6 +103,10 @@ pub fn run_seed(seed: u64) -> Report {
         if seed % 2 == 1 {
             settings.staged_entry_count_min = 2;
         }
+        // Few runs have enough uploads for the default.
+        if seed % 4 < 2 {
+            settings.hedge_cost = 0;
+        }
         match seed % 5 {
             0 => settings.spare_bytes_max = 0,
             1 => settings.spare_bytes_max = 100 << 10,

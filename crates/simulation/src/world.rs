@@ -83,6 +83,11 @@ impl Machine {
         self.reap_process();
     }
 
+    /// Delays each job and each sync of the running node, which still answers pings at once.
+    pub fn set_job_delay(&self, delay: Duration) {
+        self.get_process().inspect(|(process, _)| process.set_job_delay(delay));
+    }
+
     pub fn switch_on(&self) {
         tracing::info!("{} is switched on", self.name);
         self.power.lock().start_time = Some(Instant::now());

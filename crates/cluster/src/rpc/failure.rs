@@ -48,12 +48,18 @@ pub(crate) enum Failure {
     /// The named node has refused a request for another. `Rpc` returns `NotSent` instead.
     #[error("its peer_address leads to node={0}")]
     WrongRecipient(String),
+    /// Only a new receipt from the sender's site lets the commit succeed.
+    #[error("the term of a receipt of node={0} has ended")]
+    TermEnded(String),
 }
 
 impl Failure {
     /// Returns whether trying another node is pointless.
     pub fn is_final(&self) -> bool {
-        matches!(self, Self::Refused(_) | Self::NewerLayout(_) | Self::OwnerDown)
+        matches!(
+            self,
+            Self::Refused(_) | Self::NewerLayout(_) | Self::OwnerDown | Self::TermEnded(_)
+        )
     }
 
     /// A read that cannot repair a full replica is unavailable; only a save is refused for space.

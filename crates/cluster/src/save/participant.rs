@@ -49,6 +49,8 @@ pub(crate) struct StoreContent {
     pub returns_transfer: bool,
     /// See `Upload`.
     pub can_resend: bool,
+    /// Whether the owner is storing it too. The receiver then neither queues it nor fetches its base.
+    pub is_hedged: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,7 +91,15 @@ impl Request for StoreContent {
                 Err(failure) => tracing::debug!(%failure, "a pushed upload was not stored"),
             }
         }
-        participant.executor.admit_step(SaveStep::Insert, self.get_job_bytes())?;
+        let step = if self.is_hedged { SaveStep::Hedge } else { SaveStep::Insert };
+        participant.executor.admit_step(step, self.get_job_bytes())?;
+        let lacks_base = |parent: Content| {
+            parent.size >= BULK_BYTES_MIN
+                && !participant.holder.has_readable_content((key, parent.hash))
+        };
+        if self.is_hedged && parent.is_some_and(lacks_base) {
+            return Err(Failure::MissingBase);
+        }
         if let Some(parent) = parent {
             let is_delta = self.encoding_base.flatten().is_some();
             let base_use = if is_delta { BaseUse::Checksum } else { BaseUse::Rebuild };
@@ -108,7 +118,7 @@ impl Request for StoreContent {
             forwarded: None,
         };
         match (self.store_upload(participant, view, start, create_upload()).await, parent) {
-            (Err(Failure::MissingBase), Some(content)) => {
+            (Err(Failure::MissingBase), Some(content)) if !self.is_hedged => {
                 Box::pin(self.obtain_base(participant, view, content, &input)).await?;
                 Box::pin(self.store_upload(participant, view, start, create_upload())).await
             }
@@ -427,15 +437,21 @@ impl SaveParticipant {
             // A stale generation costs only a repetition inside this site.
             let age_max = if index == 0 { Duration::MAX } else { Duration::ZERO };
             let generations = self.replicator.read_generations(view, partition, age_max).await?;
-            self.replicator.commit_locally(view, record, origin_receipts, &generations, false).await
+            let commit =
+                self.replicator.commit_locally(view, record, origin_receipts, &generations, false);
+            match commit.await {
+                // Every repetition would name the same receipts.
+                Err(failure @ Failure::TermEnded(_)) => Ok(Err(failure)),
+                outcome => outcome.map(Ok),
+            }
         };
         let deadline = Instant::now()
             + COMMIT_TIMEOUT
             + compute_transfer_timeout(compute_record_bytes(record));
-        // No failure here is final for the origin, which may succeed in a later round.
+        // After any other failure, the origin may succeed at another node of this site.
         retry_until(deadline, commit)
             .await
-            .map_err(|failure| Failure::NoReply(failure.to_string()))?;
+            .map_err(|failure| Failure::NoReply(failure.to_string()))??;
         if self.holder.find_invalid_receipts(view, receipts).await.is_empty() {
             Ok(())
         } else {

@@ -575,15 +575,9 @@ impl SaveCoordinator {
             encoding_base,
             returns_transfer,
             can_resend: upload.can_resend,
+            is_hedged: false,
         };
-        let request = &request;
-        let store = |_| {
-            let view = self.rpc.get_view();
-            let holders = view.get_holders(view.get_site(), request.key);
-            self.rpc.try_holders(holders, request.size, move |peer| {
-                self.rpc.call_peer(&view, &peer, request.clone())
-            })
-        };
+        let store = |_| self.store_at_holder(&request);
         let StoredContent { content, receipt, transfer } =
             retry_until(compute_deadline(start_time, work_bytes), store).await?;
         let (name, transfer) =

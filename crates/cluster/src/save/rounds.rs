@@ -138,6 +138,8 @@ impl SaveCoordinator {
                     self.continue_deliveries(&delivery, deliveries);
                     return Ok(receipts);
                 }
+                // The local holder would not confirm that receipt, whatever another site replies.
+                Err(ended @ Failure::TermEnded(_)) => return Err(ended),
                 // That site takes the next round, which a final failure of another would prevent.
                 Err(_) if matches!(failure, Failure::OwnerDown) => {}
                 Err(next) => failure = next,

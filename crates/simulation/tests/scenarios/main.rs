@@ -19,6 +19,7 @@ mod quorums;
 mod repair;
 mod returning_owner;
 mod round_trips;
+mod slow_holders;
 mod slow_nodes;
 mod spares;
 mod support;
