@@ -190,7 +190,11 @@ impl Spares {
         }
         let Some(store) = self.find_key(key) else { return links.len() };
         let history_bytes_max = (budget / HISTORY_DIVISOR).max(HISTORY_FACTOR * chain_bytes);
-        if store.get_key_bytes(key) > Some(history_bytes_max) {
+        // A damaged link cannot be replaced, and the maintenance may not have dropped its key yet.
+        let damaged = store.disk.store.list_damaged(STEP_KEY_COUNT);
+        if store.get_key_bytes(key) > Some(history_bytes_max)
+            || damaged.iter().any(|(damaged_key, _)| *damaged_key == key)
+        {
             let _ = store.drop_key(key);
         }
         store.record_use(key, 0);
