@@ -57,6 +57,7 @@ pub mod request_kind {
     pub const FIND_NUMBER: u8 = 27;
     pub const FIND_BLOCKING_LOCKS: u8 = 29;
     pub const STORE_CONTENT: u8 = 30;
+    pub const CONFIRM_CONTENTS: u8 = 31;
     pub const EXPORT_CONTENTS: u8 = 33;
     pub const SCAN_CONTENTS: u8 = 38;
     pub const ACCEPT_HANDOFF: u8 = 39;

@@ -29,6 +29,8 @@ pub(super) struct HeldContent {
     pub is_copy: bool,
     /// Whether an earlier request stored it, and the user can stage it again.
     pub is_staged: bool,
+    /// Whether its holder has just issued or confirmed `receipt`, so that the first round need not ask.
+    pub is_confirmed: bool,
     pub transfer: Option<(Transfer, Arc<PayloadLease>)>,
 }
 

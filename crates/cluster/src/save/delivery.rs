@@ -86,8 +86,18 @@ fn get_inline_bytes_bound(held: &HeldContent) -> u64 {
 }
 
 /// Returns the local holder that has to export `held`, unless that has a transfer or needs none.
-fn get_exporter(held: &HeldContent) -> Option<&Name> {
+pub(super) fn get_exporter(held: &HeldContent) -> Option<&Name> {
     Some(&held.receipt.as_ref().filter(|_| held.transfer.is_none() && !held.is_copy)?.node)
+}
+
+/// Returns the local holder of `held`, if its encoding can travel in a batch.
+fn get_batch_source(held: &HeldContent) -> Option<&Name> {
+    match &held.transfer {
+        Some((Transfer { payload: Payload::Inline(_), .. }, _)) => {
+            Some(&held.receipt.as_ref()?.node)
+        }
+        _ => get_exporter(held),
+    }
 }
 
 impl SaveCoordinator {
@@ -174,7 +184,7 @@ impl SaveCoordinator {
         };
         for (height, indexes) in stages.into_iter().enumerate().rev() {
             let describe =
-                |index: usize| (contents[index].name, get_exporter(&contents[index]), index);
+                |index: usize| (contents[index].name, get_batch_source(&contents[index]), index);
             let batches = plan_deliveries(site, indexes.into_iter().map(describe));
             let deliveries = stream::iter(batches).map(|batch| deliver(batch, height > 0));
             let mut results = deliveries.buffer_unordered(WINDOW_LENGTH);
@@ -195,7 +205,8 @@ impl SaveCoordinator {
         &Delivery { ref view, is_optional, .. }: &Delivery,
         batch: &[&HeldContent],
     ) -> (Vec<Replicate>, Vec<PayloadLease>) {
-        let mut exports = match get_exporter(batch[0]).and_then(|name| view.find_peer(name)) {
+        let exporter = batch.iter().find_map(|held| get_exporter(held));
+        let mut exports = match exporter.and_then(|name| view.find_peer(name)) {
             Some(holder) => Box::pin(self.export_transfers(view, &holder, batch)).await.into_iter(),
             None => Default::default(),
         };
@@ -213,7 +224,7 @@ impl SaveCoordinator {
 
     /// Asks `holder` for the deltas against the parents, as far as it answers. Without one, the receiver
     /// negotiates.
-    async fn export_transfers(
+    pub(super) async fn export_transfers(
         &self,
         view: &Arc<View>,
         holder: &Arc<Peer>,

@@ -8,6 +8,7 @@ mod delivery;
 mod hedging;
 mod id_secret;
 mod participant;
+mod prefetch;
 mod prepare;
 mod rounds;
 

@@ -211,7 +211,12 @@ impl SaveCoordinator {
         let sources =
             requests.into_iter().map(|request| request.source).zip(lineages.iter().copied());
         let prefetch = self.prefetch_generations(record_path).map(Ok);
-        let hold = self.hold_contents(sources.collect(), start_time);
+        let sources = sources.collect();
+        let hold = async {
+            let mut contents = self.hold_contents(sources, start_time).await?;
+            Box::pin(self.prefetch_contents(&mut contents)).await;
+            Result::Ok(contents)
+        };
         let lock_check = lock_check.map(Arc::new);
         let entry_bytes = entries.len() as u64 * ENTRY_WORK_BYTES;
         let find_violation = async {
@@ -492,6 +497,7 @@ impl SaveCoordinator {
                 receipt: None,
                 is_copy: true,
                 is_staged: matches!(source, EntrySource::Base(_)),
+                is_confirmed: false,
                 transfer: None,
             }),
             EntrySource::Upload(upload) => {
@@ -521,7 +527,8 @@ impl SaveCoordinator {
             let lease = Arc::new(self.payloads.lease_payload(&transfer.payload));
             (*transfer, lease)
         });
-        HeldContent { partition, name, receipt: Some(receipt), is_copy: false, is_staged, transfer }
+        let (receipt, is_confirmed) = (Some(receipt), !is_staged && transfer.is_some());
+        HeldContent { partition, name, receipt, is_copy: false, is_staged, is_confirmed, transfer }
     }
 
     /// Stores `upload` at the first local holder that can take it.

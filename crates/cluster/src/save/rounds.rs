@@ -98,7 +98,7 @@ impl SaveCoordinator {
             });
         }
         let mut held = contents.lock().clone();
-        if is_repeated || held.iter().any(|held| held.is_staged || held.transfer.is_none()) {
+        if is_repeated || held.iter().any(|held| !held.is_confirmed) {
             held = Arc::new(Box::pin(self.renew_receipts(&view, &held)).await?);
             *contents.lock() = held.clone();
         }

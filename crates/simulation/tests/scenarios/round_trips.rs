@@ -1,10 +1,16 @@
-//! The WAN round trips and transfers that a save waits for.
+//! The round trips and transfers that a save waits for.
 
-use deltastore_model::FilePath;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use deltastore_cluster::Settings;
+use deltastore_model::{FilePath, LockOwner};
 use deltastore_simulation::random::draw_bytes;
+use deltastore_simulation::request_kind::{CONFIRM_CONTENTS, EXPORT_CONTENTS, FIND_BLOCKING_LOCKS};
 use deltastore_simulation::{
-    IntentEntry, IntentOptions, NamedBase, get_elapsed_time, run_scenario,
+    IntentEntry, IntentOptions, NamedBase, Saver, get_elapsed_time, run_scenario,
 };
+use parking_lot::Mutex;
 
 use crate::support::*;
 
@@ -34,6 +40,34 @@ fn change_whose_contents_build_on_each_other_takes_one_round_trip() {
             let duration_ms = (get_elapsed_time() - start_time).as_millis();
             assert!(duration_ms < duration_ms_max, "duration_ms={duration_ms}");
         }
+    });
+}
+
+#[test]
+fn staged_change_checks_locks_and_confirms_and_exports_its_contents_in_one_local_round() {
+    const KINDS: [u8; 3] = [FIND_BLOCKING_LOCKS, CONFIRM_CONTENTS, EXPORT_CONTENTS];
+    let configure = |settings: &mut Settings| settings.inline_bytes_max = 4 << 20;
+    check_configured_scenario(&[3, 1], configure, async |world| {
+        let sent_kinds = Arc::<Mutex<BTreeSet<u8>>>::default();
+        let kinds = sent_kinds.clone();
+        let requests = world.delay_messages(move |message| {
+            let is_match = *message.sender.site == *"a" && KINDS.contains(&message.request_kind);
+            kinds.lock().extend(is_match.then_some(message.request_kind));
+            is_match
+        });
+        let (parents, content) = (Vec::new(), Some(draw_bytes(1000).into()));
+        let entry = IntentEntry { path: get_path(), parents, content, copied_from: None };
+        let owner = LockOwner { user: "ann".into(), workspace: "desk".into() };
+        let saver = Some(Saver { owner, grant: None, releases: false });
+        let intent =
+            world.create_intent_with(vec![entry], IntentOptions { saver, ..Default::default() });
+        let origin = &list_holders(world, "a")[1];
+        let check_requests = async {
+            sleep_ms(1000).await;
+            assert_eq!(*sent_kinds.lock(), BTreeSet::from(KINDS));
+            drop(requests);
+        };
+        tokio::join!(biased; world.save_intent(origin, &intent, true), check_requests).0.unwrap();
     });
 }
 
