@@ -21,9 +21,13 @@ const BATCH_ENTRY_COUNT: usize = 128;
 /// Bounds the memory of the batches in flight.
 pub(crate) const CONCURRENT_BATCH_COUNT: usize = 16;
 
-/// Items that one node holds.
+/// The uploads of a change within both limits share one request.
+const MERGED_BYTES_MAX: u64 = 1 << 20;
+const MERGED_ENTRY_COUNT_MAX: usize = 16;
+
+/// Items that one node holds, or passes on.
 pub(crate) struct Batch {
-    /// The key of the first item.
+    /// The key of an item, which selects the node.
     pub storage_key: StorageKey,
     pub indexes: Vec<usize>,
     pub total_bytes: u64,
@@ -50,6 +54,22 @@ pub(crate) fn plan_batches(
     }
     full_batches.extend(open_batches.into_values());
     full_batches
+}
+
+/// Returns one batch for the owner of most bytes, if `batches` are few and short. That node reaches the
+/// other owners over open connections, sooner than the slowest of the client's handshakes would end.
+pub(crate) fn merge_small_batches(mut batches: Vec<Batch>) -> Vec<Batch> {
+    let total_bytes = batches.iter().map(|batch| batch.total_bytes).sum();
+    let entry_count: usize = batches.iter().map(|batch| batch.indexes.len()).sum();
+    if total_bytes <= MERGED_BYTES_MAX
+        && entry_count <= MERGED_ENTRY_COUNT_MAX
+        && let Some(largest) = batches.iter().max_by_key(|batch| batch.total_bytes)
+    {
+        let storage_key = largest.storage_key;
+        let indexes = batches.drain(..).flat_map(|batch| batch.indexes).collect();
+        batches.push(Batch { storage_key, indexes, total_bytes });
+    }
+    batches
 }
 
 impl Client {
@@ -93,5 +113,30 @@ impl Client {
         let outcome = request.repeat_while_progressing(self.retry_timeout, run_attempts).await;
         let get_error = || Err(outcome.clone().expect_err("a success leaves no item pending"));
         slots.into_inner().into_iter().map(|slot| slot.unwrap_or_else(get_error)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_few_short_batches_are_merged_at_the_owner_of_most_bytes() {
+        let merge = |entry_count: usize, sizes: [u64; 3]| {
+            let create_batch = |(total_bytes, number): (u64, usize)| Batch {
+                storage_key: StorageKey([number as u8; 8]),
+                indexes: Vec::from_iter(number * entry_count..(number + 1) * entry_count),
+                total_bytes,
+            };
+            let batches =
+                merge_small_batches(sizes.into_iter().zip(0..).map(create_batch).collect());
+            Vec::from_iter(
+                batches.iter().map(|batch| (batch.storage_key.0[0], batch.indexes.len())),
+            )
+        };
+        assert_eq!(merge(5, [10, 900_000, 30]), [(1, 15)]);
+        assert_eq!(merge(6, [10, 900_000, 30]), [(0, 6), (1, 6), (2, 6)]);
+        assert_eq!(merge(1, [10, 900_000, 200_000]), [(0, 1), (1, 1), (2, 1)]);
+        assert!(merge_small_batches(Vec::new()).is_empty());
     }
 }

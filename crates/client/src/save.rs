@@ -22,7 +22,7 @@ use jiff::Timestamp;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 
-use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, plan_batches};
+use crate::batch::{Batch, CONCURRENT_BATCH_COUNT, merge_small_batches, plan_batches};
 use crate::client::{check_result_count, run_blocking, run_job};
 use crate::endpoint::Endpoint;
 use crate::failover::Policy;
@@ -447,8 +447,11 @@ impl Client {
         let plan = move || plan_uploads(&request).map(|uploads| (request, uploads));
         let (request, uploads) = run_job(is_short, plan).await?;
         let base_indexes = index_base_entries(&request.entries);
-        let streamed = uploads.iter().filter(|upload| !upload.is_inline());
-        let copies = BaseCopies::new(&Vec::from_iter(streamed.map(PlannedUpload::get_size)));
+        let large = uploads.iter().filter(|upload| upload.get_size() > INLINE_BYTES_MAX);
+        let copies = BaseCopies::new(&Vec::from_iter(large.clone().map(PlannedUpload::get_size)));
+        for upload in large.filter(|upload| upload.is_inline()) {
+            self.cache_inline_file(&upload.transfer.source, &copies).await;
+        }
         let commit = &Commit { request: &request, options, base_indexes, copies };
         let result = self.send_change(commit, &uploads, progress).await;
         commit.copies.wait_until_ended().await;
@@ -645,7 +648,7 @@ impl Client {
         let inline_items = (0..uploads.len())
             .filter(|&index| uploads[index].is_inline())
             .map(|index| (index, uploads[index].transfer.storage_key, uploads[index].get_size()));
-        let batches = plan_batches(&*self.get_topology().await?, inline_items);
+        let batches = merge_small_batches(plan_batches(&*self.get_topology().await?, inline_items));
         let window = &Window::default();
         let staging_batches = stream::iter(batches)
             .map(|batch| self.stage_batch(uploads, batch, window, receipt_file, progress))

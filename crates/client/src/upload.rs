@@ -34,7 +34,7 @@ use crate::{Client, Error, Progress, Result, VersionReference, create_idempotenc
 /// adds the ability to resume.
 pub(crate) const BODY_BYTES_MAX: u64 = 2 << 20;
 /// A smaller file is encoded before a connection could open.
-const PRELOADED_BYTES_MIN: u64 = 4 << 20;
+const PRELOADED_BYTES_MIN: u64 = 1 << 20;
 /// A base that is this many times smaller than the input cannot repay the search for its blocks.
 const BASE_SIZE_RATIO_MAX: u64 = 64;
 

@@ -30,8 +30,7 @@ fn saves_and_syncs_of_a_compressed_file_move_little_of_it() {
     for (path, plain_length) in [("small", 600_000), ("large", 6_000_000)] {
         let exchange_edit =
             |edit_count| exchange_version(path, create_version(plain_length, edit_count));
-        // A small new file is sent in the save's body, and gets no copy.
-        let expected = [[false, false], [path == "large", true], [true, true]];
+        let expected = [[false, false], [true, true], [true, true]];
         assert_eq!([0, 1, 2].map(exchange_edit), expected);
         // A base of the right length with other streams gives a delta that the node refuses.
         let base = create_version(plain_length, 2);

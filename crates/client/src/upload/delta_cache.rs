@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::token_delta::{open_cached_base, spawn_encoder};
-use super::{BASE_SIZE_RATIO_MAX, compute_signature, is_delta_useful};
+use super::{BASE_SIZE_RATIO_MAX, SAMPLED_BYTES_MIN, compute_signature, is_delta_useful};
 use crate::transport::RequestBody;
 
 const DIRECTORY_NAME: &str = "signatures";
@@ -168,7 +168,9 @@ impl DeltaCache {
             .filter(|signature| {
                 signature.get_base_size() >= input.get_length() / BASE_SIZE_RATIO_MAX
             })
-            .filter(|signature| is_delta_useful(input, signature));
+            .filter(|signature| {
+                input.get_length() <= SAMPLED_BYTES_MIN || is_delta_useful(input, signature)
+            });
         let input = SigningInput(input, SignatureBuilder::with_short_blocks(input.get_length()));
         let encode = |(base, signature)| {
             let mut delta = DeltaWriter { bytes: Vec::new(), free_bytes: &self.free_bytes };
@@ -255,5 +257,22 @@ mod tests {
         assert_eq!(length, None);
         cache.free_bytes.store(DELTA_BYTES_MAX, Ordering::Relaxed);
         assert!(save_edit(fourth).1.is_some());
+    }
+
+    /// Without it, the upload would fetch the same signature from a node.
+    #[tokio::test]
+    async fn rewrite_of_a_small_file_gets_its_delta_from_the_kept_signature() {
+        let directory = tempfile::tempdir().unwrap();
+        let (cache, path) =
+            (DeltaCache::new(directory.path(), None), FilePath::parse("a/b").unwrap());
+        let (mut random, size) = (blake3::Hasher::new().finalize_xof(), PART_BYTES + 7);
+        let mut save_rewrite = |base: Option<ContentHash>| {
+            let mut content = vec![0; size as usize];
+            random.fill(&mut content);
+            let (input, base) = (Arc::new(content) as _, base.map(|hash| Content { hash, size }));
+            cache.hash_and_encode(&Handle::current(), &path, &input, base).unwrap()
+        };
+        let first = save_rewrite(None);
+        assert!(cache.find_delta(first, save_rewrite(Some(first))).is_some());
     }
 }

@@ -18,10 +18,11 @@ use deltastore_model::Content;
 use deltastore_scheduler::Phase;
 use futures::future::OptionFuture;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{Form, Transfer};
 use crate::client::run_blocking;
+use crate::source::Source;
 use crate::transport::{BodyWriter, RequestBody};
 use crate::{Activity, Client};
 
@@ -44,11 +45,34 @@ pub(crate) struct BaseCopies {
 }
 
 impl BaseCopies {
-    /// `sizes` are those of the uploads that are not inline.
+    /// `sizes` are those of the uploads whose next edits can be deltas.
     pub fn new(sizes: &[u64]) -> Self {
         let includes_new_files = sizes.len() == 1
             || sizes.len() <= NEW_FILE_COUNT_MAX && sizes.iter().sum::<u64>() <= NEW_BYTES_MAX;
         Self { includes_new_files, permits: Semaphore::new(COPY_COUNT_MAX as _).into() }
+    }
+
+    /// Starts to copy `source` to `cache`, if it is a token delta's target or has compressed streams.
+    fn spawn_copy(
+        cache: Arc<ContentCache>,
+        (source, content): (Source, Content),
+        is_token_delta: impl Future<Output = bool> + Send + 'static,
+        permit: OwnedSemaphorePermit,
+    ) {
+        tokio::spawn(async move {
+            let is_token_delta = is_token_delta.await;
+            let keep_copy = move || {
+                if is_token_delta || has_compressed_streams(&source.open_unguarded()?)? {
+                    let write_copy =
+                        |path: &Path| source.copy_unguarded(&mut File::create(path)?).map(drop);
+                    cache.add_file(content, write_copy)?;
+                }
+                io::Result::Ok(())
+            };
+            // A failure only makes an upload longer, and that reports an error of the input.
+            let _ = run_blocking(keep_copy).await;
+            drop(permit);
+        });
     }
 
     pub async fn wait_until_ended(&self) {
@@ -82,6 +106,17 @@ pub(super) fn spawn_encoder(
 }
 
 impl Client {
+    /// Starts to copy a new file that is sent inline to the content cache, if it is compressed.
+    pub(crate) async fn cache_inline_file(&self, source: &Source, copies: &BaseCopies) {
+        if let Some(cache) = self.content_cache.clone().filter(|_| copies.includes_new_files)
+            && let Some(hash) = source.get_expected_hash()
+            && let Ok(permit) = copies.permits.clone().acquire_owned().await
+        {
+            let input = (source.clone(), Content { hash, size: source.get_size() });
+            BaseCopies::spawn_copy(cache, input, std::future::ready(false), permit);
+        }
+    }
+
     /// Returns the token delta from the base, if the content cache has that. It is still being encoded.
     ///
     /// A compressed input is then copied to that cache, as the next base.
@@ -114,24 +149,15 @@ impl Client {
         let body = base.and_then(take_or_spawn);
         let form = base.zip(body.clone()).map(|(base, body)| Form::Encoded(base.hash, body));
         let is_only_entry = transfer.is_only_entry;
-        tokio::spawn(async move {
+        let is_token_delta = async move {
             let end = OptionFuture::from(body.as_ref().map(|body| body.wait_for_bytes(false)));
             let is_token_delta = end.await == Some(true);
-            let keep_copy = move || {
-                if is_token_delta && is_only_entry {
-                    Activity::Encoded.notify_observer();
-                }
-                if is_token_delta || has_compressed_streams(&source.open_unguarded()?)? {
-                    let write_copy =
-                        |path: &Path| source.copy_unguarded(&mut File::create(path)?).map(drop);
-                    cache.add_file(content, write_copy)?;
-                }
-                io::Result::Ok(())
-            };
-            // A failure only makes an upload longer, and that reports an error of the input.
-            let _ = run_blocking(keep_copy).await;
-            drop(permit);
-        });
+            if is_token_delta && is_only_entry {
+                run_blocking(|| Activity::Encoded.notify_observer()).await;
+            }
+            is_token_delta
+        };
+        BaseCopies::spawn_copy(cache, (source, content), is_token_delta, permit);
         form
     }
 }

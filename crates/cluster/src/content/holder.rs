@@ -28,7 +28,7 @@ use crate::terms::{Receipt, Terms};
 
 /// The bases that are preloaded. A smaller one takes a few reads, and a larger one would displace
 /// much of the page cache.
-const PRELOAD_SIZES: RangeInclusive<u64> = 4 << 20..=1 << 30;
+const PRELOAD_SIZES: RangeInclusive<u64> = 1 << 20..=1 << 30;
 /// The preloads that run at a time, and those that one user has asked for. A further one is left to the
 /// insert, so hints never queue up.
 const PRELOAD_COUNT_MAX: usize = 4;
