@@ -98,7 +98,8 @@ pub struct ContentStore {
     /// Also serializes `maintain` and `recover`.
     compaction: Mutex<Compaction>,
     /// Serializes `recompress`, which relies on being the only one to change a delta's base.
-    recompression: Mutex<()>,
+    /// The stored bytes of small contents that recompression may skip.
+    recompression: Mutex<u64>,
     rewritten_bytes: AtomicU64,
     rebuilt_bytes: AtomicU64,
 }

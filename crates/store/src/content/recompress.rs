@@ -28,6 +28,19 @@ const UNSAMPLED_STORED_BYTES_MAX: u64 = 128 << 10;
 /// `journal/decisions/recompression.md`.
 const COST_DIVISORS: (u64, u64) = (32, 512);
 const SMALL_COST_DIVISORS: (u64, u64) = (128, 2048);
+/// Small contents gain up to a third, at 7 CPU-seconds for each saved MB. They are skipped while their stored
+/// bytes are at most those of the large ones divided by this, so that costs less than 3% of the space.
+const SKIPPED_BYTES_DIVISOR: u64 = 12;
+
+/// Returns the stored bytes of small contents that may be skipped because of `record`.
+fn compute_skippable_bytes(record: &Record) -> u64 {
+    match LogRecord::decode(&record.payload) {
+        Some((LogRecord::Content { header, .. }, _)) if header.size > SMALL_SIZE_MAX => {
+            header.stored_bytes / SKIPPED_BYTES_DIVISOR
+        }
+        _ => 0,
+    }
+}
 
 fn is_worth_recompressing(encoding: &Encoding) -> Result<bool> {
     let (size, length) = (encoding.get_target_size(), encoding.get_encoded_size());
@@ -63,7 +76,7 @@ impl ContentStore {
         overdue_end: u64,
         idle_end: u64,
     ) -> Result<bool> {
-        let _recompression = self.recompression.lock();
+        let mut skippable_bytes = self.recompression.lock();
         let (epoch, end) = (self.storage.get_epoch(), idle_end.min(self.get_log_end()));
         let start = self.storage.get_value(RECOMPRESSION_KEY)?.unwrap_or(0);
         let (mut address, mut cost_bytes) = (start, 0);
@@ -73,9 +86,16 @@ impl ContentStore {
                 if record.address >= overdue_end && self.has_content_after(&entry, idle_end)? {
                     break;
                 }
-                self.recompress_entry(&entry)?;
-                cost_bytes += entry.header.size;
+                let remaining_bytes = skippable_bytes.checked_sub(entry.header.stored_bytes);
+                match remaining_bytes.filter(|_| entry.header.size <= SMALL_SIZE_MAX) {
+                    Some(remaining_bytes) => *skippable_bytes = remaining_bytes,
+                    None => {
+                        self.recompress_entry(&entry)?;
+                        cost_bytes += entry.header.size;
+                    }
+                }
             }
+            *skippable_bytes += compute_skippable_bytes(&record);
             (address, cost_bytes) = (record.end, cost_bytes + record.payload.len() as u64);
             if cost_bytes >= byte_budget.max(1) {
                 break;

@@ -238,3 +238,25 @@ fn recompression_shrinks_contents_once_and_deepens_no_chain() {
     while store.recompress(50_000).unwrap() {}
     assert_eq!(store.get_statistics().rewritten_bytes, 0);
 }
+
+#[test]
+fn recompression_skips_small_contents_up_to_a_twelfth_of_the_large_ones() {
+    let (mut rng, store) = (Rng::with_seed(12), Fixture::new());
+    let large = create_random_bytes(&mut rng, 5 * MIB);
+    let texts = Vec::from_iter((0..40).map(|_| create_text(&mut rng, 60_000)));
+    for content in [&large].into_iter().chain(&texts) {
+        store.insert_raw(None, content);
+    }
+    let list_lengths =
+        || Vec::from_iter(texts.iter().map(|text| store.expect_info(text).stored_bytes));
+    let initial_lengths = list_lengths();
+    while store.recompress(50_000).unwrap() {}
+    let pairs = initial_lengths.iter().zip(list_lengths());
+    let skipped_bytes: u64 = pairs.filter(|(old, new)| *old == new).map(|(old, _)| old).sum();
+    let bytes_max = store.expect_info(&large).stored_bytes / 12;
+    assert!(initial_lengths.iter().sum::<u64>() > bytes_max);
+    assert!(
+        (bytes_max * 9 / 10..=bytes_max).contains(&skipped_bytes),
+        "skipped_bytes={skipped_bytes}"
+    );
+}
