@@ -195,10 +195,10 @@ fn verification_in_a_pass_rebuilds_every_version_from_one_read_of_the_chain() {
 #[test]
 fn verification_in_a_pass_finds_a_damaged_delta_on_an_intact_base() {
     let mut versions = create_history(10, SIZE, 2);
-    let suffix = create_history(11, 1000, 1).remove(0);
-    versions.push([&versions[1][..], &suffix].concat());
+    let inserted = create_history(11, 1000, 1).remove(0);
+    versions.push([&versions[1][..1001], &inserted, &versions[1][1001..]].concat());
     let store = create_confirmed_store(&versions);
-    store.flip_stored_byte(&suffix[500..][..32]);
+    store.flip_stored_byte(&inserted[500..][..32]);
     assert_eq!(verify_in_pass(&store, &versions), [true, true, false]);
     assert_eq!(store.list_damaged(9).len(), 1);
 }
