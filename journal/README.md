@@ -137,6 +137,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [One bad node, disk or clock](measurements/one-bad-node.md)
 - [Exact deltas, one pass and few seeks on real-size files](measurements/real-size-deltas.md)
 - [The waits in a save, a sync and a clone of real-size files](measurements/real-size-transfers.md)
+- [Checks of the upgrade to 0.4.0, of earlier bugs and of the installation](measurements/release-checks-of-0.4.0.md)
 - [Checks that had been loosened after a failure](measurements/restored-checks.md)
 - [Independent review](measurements/review.md)
 - [Server CPU, overload and memory](measurements/server-cpu.md)
