@@ -6,6 +6,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -21,6 +22,7 @@ use fuser::{
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
+use crate::attribute_credit::AttributeCredit;
 use crate::contents::{Contents, SMALL_FILE_BYTES_MAX};
 use crate::control::{self, UpdateReport};
 use crate::listing::{Inode, Kind, Listing};
@@ -54,6 +56,7 @@ pub struct Volume<S: Source> {
     /// Present with passthrough.
     pub open_files: Option<OpenFiles>,
     pub ownership: Ownership,
+    pub attribute_credit: AttributeCredit,
     pub notifier: OnceLock<Notifier>,
     pub update_lock: tokio::sync::Mutex<()>,
 }
@@ -177,6 +180,9 @@ impl<S: Source> Volume<S> {
             tracing::error!("{cause}; resolve that in a workspace, and mount a later change");
             Errno::EIO
         })?;
+        if inode.get_file().is_some() && listing.is_enumerated.load(Relaxed) {
+            self.attribute_credit.record_lookup();
+        }
         self.namespace.add_reference(inode);
         Ok(attributes)
     }
@@ -197,22 +203,21 @@ impl<S: Source> Volume<S> {
         }
         for inode in listing.split_after(offset).1 {
             let (number, name) = (inode.number, &*inode.name);
-            match self.get_attributes(inode) {
-                Ok(attributes) if reply.add(number, name, &TTL, &attributes, Generation(0)) => {
-                    return;
-                }
-                Ok(_) => self.namespace.add_reference(inode),
-                Err(_)
-                    if reply.add_without_attr(
-                        INodeNo(number),
-                        number,
-                        FileType::RegularFile,
-                        name,
-                    ) =>
-                {
-                    return;
-                }
-                Err(_) => {}
+            let is_included = inode.get_file().is_none() || self.attribute_credit.try_spend();
+            let attributes = is_included.then(|| self.get_attributes(inode).ok()).flatten();
+            let is_full = match &attributes {
+                Some(attributes) => reply.add(number, name, &TTL, attributes, Generation(0)),
+                None => reply.add_without_attr(
+                    INodeNo(number),
+                    number,
+                    get_file_type(&inode.kind),
+                    name,
+                ),
+            };
+            if is_full {
+                return;
+            } else if attributes.is_some() {
+                self.namespace.add_reference(inode);
             }
         }
     }

@@ -5,6 +5,7 @@
 
 #![cfg(target_os = "linux")]
 
+mod attribute_credit;
 mod cluster_source;
 mod contents;
 mod control;
@@ -134,9 +135,16 @@ impl Mount {
         };
         let contents = Arc::new(Contents::new(source, reserve_descriptors()));
         let open_files = options.uses_passthrough.then(Default::default);
-        let (notifier, update_lock) = Default::default();
-        let volume =
-            Arc::new(Volume { namespace, contents, open_files, ownership, notifier, update_lock });
+        let (attribute_credit, notifier, update_lock) = Default::default();
+        let volume = Arc::new(Volume {
+            namespace,
+            contents,
+            open_files,
+            ownership,
+            attribute_credit,
+            notifier,
+            update_lock,
+        });
         let filesystem =
             Filesystem { volume: volume.clone(), runtime: tokio::runtime::Handle::current() };
         let (config, directory) = (create_config(prefix, &options), directory.to_owned());
