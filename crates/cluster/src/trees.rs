@@ -70,6 +70,19 @@ impl Request for GetTreeDigests {
     }
 }
 
+/// Returns a value that changes with each restamp at the receiver, and with each start.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CountRestamps;
+
+impl Request for CountRestamps {
+    type Handler = Trees;
+    type Reply = (u64, u64);
+
+    async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
+        Ok((trees.log.replica.get_start_id(), trees.catalog.get_restamp_count()))
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FindSharedNumber(pub String, pub ChangeNumber, pub PathSet);
 
@@ -268,6 +281,16 @@ impl Trees {
             Ok(digests) => Ok(digests),
             Err(_) => self.call_replica(depot, NumberQuery::Number(number), request).await,
         }
+    }
+
+    /// Returns the reply of each local replica of `depot` that is not silent.
+    pub async fn count_restamps(&self, depot: &str) -> Vec<Option<(u64, u64)>> {
+        let view = &self.rpc.get_view();
+        let replicas = view.get_replicas(view.get_site(), view.layout.get_partition(depot));
+        let ask = |peer: Arc<Peer>| async move {
+            self.rpc.call_unless_silent(view, &peer, CountRestamps).await.ok()
+        };
+        futures::future::join_all(replicas.into_iter().map(ask)).await
     }
 
     pub async fn select_numbered(&self, request: SelectNumbered) -> Result<Vec<ChangeId>> {

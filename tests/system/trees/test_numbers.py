@@ -6,7 +6,7 @@ import uuid
 from datetime import UTC, datetime
 from pathlib import Path
 
-from cluster import Client, Cluster, Json, build_target, gather_results, wait_until
+from cluster import Client, Cluster, Json, build_target, gather_results
 from faults import restart_with_clock_offset
 from operations import create_user, get_reference, open_dev, run_cli, save_change, send_json
 
@@ -43,12 +43,7 @@ async def test_cached_pages_follow_a_stamp_that_a_retry_has_lowered() -> None:
         assert (retried["id"], retried["site"]) == (version["id"], second.site)
         expected = await read_page(second.client, number=1)
         assert await read_page(first.client, number=1) == expected != old_page
-
-        async def find_problem() -> str | None:
-            page = await read_page(first.client, tag="game/t")
-            return None if page == expected else "the tag's page has the first stamp"
-
-        await wait_until(find_problem)
+        assert await read_page(first.client, tag="game/t") == expected
 
 
 async def test_every_site_continues_the_pages_of_a_tree(cluster: Cluster) -> None:

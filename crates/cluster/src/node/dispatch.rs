@@ -51,8 +51,9 @@ use crate::save::{
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
-    CompareTrees, FindChangesById, FindSharedNumber, GetTreeDigests, GetUnlistedTime,
-    HasUnnumbered, ListChangeVersions, ListIrregularFiles, SearchChanges, SelectNumbered,
+    CompareTrees, CountRestamps, FindChangesById, FindSharedNumber, GetTreeDigests,
+    GetUnlistedTime, HasUnnumbered, ListChangeVersions, ListIrregularFiles, SearchChanges,
+    SelectNumbered,
 };
 use crate::upgrade::{DescribeBinaries, RestartInto};
 
@@ -187,6 +188,7 @@ define_request_kinds! {
     136 => CoverChanges at catalog_reader,
     210 => GetSingleHeads at catalog_reader,
     190 => GetTreeDigests at trees,
+    215 => CountRestamps at trees,
     191 => StoreBatch at participant,
     192 => ReplicateBatch at participant,
     220 => ListLinks at exporter,

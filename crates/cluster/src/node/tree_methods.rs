@@ -66,6 +66,11 @@ impl Node {
         run_until(deadline, self.trees.get_tree_digests(depot, number)).await
     }
 
+    /// Returns a value that changes whenever a replica of this site lowers a stamp of `depot`.
+    pub async fn count_restamps(&self, depot: &str) -> impl serde::Serialize + use<> {
+        self.trees.count_restamps(depot).await
+    }
+
     /// See `Catalog::find_shared_number`.
     pub async fn find_shared_number(
         &self,

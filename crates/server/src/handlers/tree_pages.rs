@@ -32,7 +32,8 @@ const PAGE_LINE_COUNT: usize = 1024;
 const BUILD_MEMORY_BYTES: usize = 16 << 20;
 /// Encoding more files than this takes over a millisecond.
 const INLINE_FILE_COUNT_MAX: usize = 512;
-/// No number bounds the versions that a tag lists, so their stamps are read again in each period.
+/// A tag may list a version that only other sites have yet. This site does not count its restamps,
+/// so the pages are built again in each period.
 const TAG_PAGE_PERIOD_S: i64 = 10;
 
 #[derive(Clone, Copy, Serialize)]
@@ -42,18 +43,11 @@ struct PageOptions {
     has_proofs: bool,
 }
 
-/// What a page shows besides the files that the token may read.
-#[derive(Serialize)]
-enum PageSource<'a> {
-    Numbers(&'a ComparisonQuery, TreeDigests, PageOptions),
-    /// The version of a tag, an offset in its manifest, and the index of the current period.
-    Tag(deltastore_model::VersionId, u64, i64),
-}
-
-/// Returns the page of `source` from the cache. `build_page` may use `call` to reserve memory.
+/// Returns a page from the cache. `source` decides all that it shows, besides the token's rights and
+/// the purges. `build_page` may use `call` to reserve memory.
 async fn read_cached_page(
     call: &mut Call,
-    (scope, source): (&DepotPrefix, PageSource<'_>),
+    (scope, source): (&DepotPrefix, impl Serialize),
     build_page: impl AsyncFnOnce(&mut Call) -> Result<(Vec<u8>, bool)>,
 ) -> Result<Bytes> {
     let service = call.service.clone();
@@ -145,7 +139,7 @@ async fn read_tree_page(
     };
     let build_page =
         async |call: &mut Call| build_tree_page(call, (&query, digests), options).await;
-    read_cached_page(call, (scope, PageSource::Numbers(&query, digests, options)), build_page).await
+    read_cached_page(call, (scope, ("numbers", &query, digests, options)), build_page).await
 }
 
 /// Returns the readable lines of the manifest of `tag` from `offset` on.
@@ -209,8 +203,10 @@ pub async fn get_tree_page(call: &mut Call) -> HandlerResult {
     let tag = find_tag(call, name).await?;
     let build_page =
         async |call: &mut Call| Ok((build_tag_page(call, &scope, &tag, offset).await?, true));
-    let source =
-        PageSource::Tag(tag.0.id, offset, Timestamp::now().as_second() / TAG_PAGE_PERIOD_S);
+    // No number bounds the versions that a tag lists, so no digest covers their stamps.
+    let restamps = call.service.node.count_restamps(&scope.depot).await;
+    let period_index = Timestamp::now().as_second() / TAG_PAGE_PERIOD_S;
+    let source = ("tag", tag.0.id, offset, restamps, period_index);
     reply_page(read_cached_page(call, (&scope, source), build_page).await?)
 }
 
