@@ -108,6 +108,7 @@ async fn run_agents(cluster: &Cluster, arguments: &Arguments, expected: Checksum
 pub async fn measure_farm(context: &mut Context<'_>, arguments: &Arguments) -> Result<()> {
     let Context { bench, cluster, client, tree } = context;
     let (rng, expected) = (&mut Rng::with_seed(bench.seed), tree.compute_checksum());
+    let (idle_usages, idle_start_time) = (cluster.read_usages(), Instant::now());
     let mut before_ms = measure_saves(client, arguments, rng).await?;
     let (initial_usages, start_time) = (cluster.read_usages(), Instant::now());
     let (mut busy_ms, listing_count) = tokio::try_join!(
@@ -131,11 +132,17 @@ pub async fn measure_farm(context: &mut Context<'_>, arguments: &Arguments) -> R
     results.add_goal("save p99 beside the agents / without", ratio, "<= 1.2");
     let million_count = (listing_count * expected.file_count) as f64 / 1e6;
     results.add_figure("agents: million files /s", million_count / seconds);
+    // The saves are taken to cost each node as much in a second as they did before the agents.
+    let idle_factor = seconds / (start_time - idle_start_time).as_secs_f64();
     let cpu_times_s =
-        usages.iter().zip(initial_usages).map(|(end, start)| end.cpu_seconds - start.cpu_seconds);
+        usages.iter().zip(initial_usages).zip(idle_usages).map(|((end, start), idle)| {
+            end.cpu_seconds
+                - start.cpu_seconds
+                - idle_factor * (start.cpu_seconds - idle.cpu_seconds)
+        });
     let busiest_cpu_s = cpu_times_s.fold(f64::NAN, f64::max);
     results.add_figure(
-        "agents: million files / CPU s of the busiest node",
+        "agents: million files / their CPU s at the busiest node",
         million_count / busiest_cpu_s,
     );
     Ok(())
