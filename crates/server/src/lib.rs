@@ -5,6 +5,7 @@ mod auth;
 mod certificates;
 mod config;
 mod data_disk_monitor;
+mod deadline;
 mod disks;
 mod handlers;
 mod http;

@@ -12,6 +12,7 @@ use super::administration::ADMINISTRATION_BODY_BYTES_MAX;
 use super::branches::{create_prefix, parse_directory};
 use super::tag_creation::compute_request_id;
 use crate::auth::{RULES_AGE_MAX, check_rule_path, list_last_edits};
+use crate::deadline::Deadline;
 use crate::http::*;
 use crate::service::{Call, Service};
 
@@ -63,9 +64,9 @@ async fn announce_mappings(node: &Arc<Node>, paths: Vec<FilePath>) -> Unconfirme
 }
 
 /// Ends the mappings of attempts that can create no branch. A failure only leaves files denied.
-pub async fn withdraw_mappings(call: &Call, attempt_ids: Vec<String>) {
-    let Service { node, revocations, .. } = &*call.service;
-    match revocations.withdraw_mappings(node, call.principal.get_user(), attempt_ids).await {
+pub async fn withdraw_mappings(service: Arc<Service>, user: String, attempt_ids: Vec<String>) {
+    let Service { node, revocations, .. } = &*service;
+    match revocations.withdraw_mappings(node, &user, attempt_ids).await {
         Ok(path) => drop(announce_mappings(node, vec![path]).await),
         Err(error) => tracing::warn!(%error, "a refused branch keeps its mapping of denials"),
     }
@@ -81,6 +82,7 @@ pub async fn register_branch(
     call: &Call,
     (source, destination): (&FilePath, &FilePath),
     attempt_id: Option<&str>,
+    deadline: Deadline,
 ) -> Result<()> {
     call.principal.check_read_all(&create_prefix(source))?;
     call.principal.check_write_all(&create_prefix(destination))?;
@@ -103,8 +105,8 @@ pub async fn register_branch(
             )));
         }
     }
-    let paths =
-        revocations.add_branch(node, call.principal.get_user(), (&mapping, attempt_id)).await?;
+    let addition = revocations.add_branch(node, call.principal.get_user(), (&mapping, attempt_id));
+    let paths = deadline.run_step("the mapping of denials", addition).await?;
     if !revocations.access.get_state().rule_set.has_denial_in(&mapping) {
         return Ok(());
     }
@@ -131,7 +133,12 @@ pub async fn register_branch(
 pub async fn map_branch(call: &mut Call) -> HandlerResult {
     let BranchMapping { source, destination } =
         call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
-    register_branch(call, (&parse_directory(&source)?, &parse_directory(&destination)?), None)
-        .await?;
+    register_branch(
+        call,
+        (&parse_directory(&source)?, &parse_directory(&destination)?),
+        None,
+        Deadline::start(),
+    )
+    .await?;
     Ok(create_empty_response())
 }

@@ -13,6 +13,7 @@ use hyper::StatusCode;
 use super::access::{register_branch, withdraw_mappings};
 use super::tag_creation::compute_request_id;
 use crate::auth::generate_edit_id;
+use crate::deadline::Deadline;
 use crate::http::*;
 use crate::service::Call;
 
@@ -29,14 +30,19 @@ pub fn create_prefix(directory: &FilePath) -> PathPrefix {
 
 /// Creates the branch after its mapping of denials. Then it withdraws each mapping that has lost a race
 /// for the destination: its own, or those whose nodes have failed meanwhile.
-async fn create_mapped_branch(call: &Call, request: &BranchRequest) -> Result<CreatedBranch> {
+async fn create_mapped_branch(
+    call: &Call,
+    request: &BranchRequest,
+    deadline: Deadline,
+) -> Result<CreatedBranch> {
     let (node, attempt_id) = (&call.service.node, generate_edit_id());
     let BranchRequest { source, destination, .. } = request;
-    let registration = register_branch(call, (source, destination), Some(&attempt_id));
+    let registration = register_branch(call, (source, destination), Some(&attempt_id), deadline);
     let (result, may_exist) = match tokio::join!(biased; node.prepare_branch(request.clone()), registration)
     {
         (Ok(prepared), Ok(())) => {
-            let result = node.create_branch(prepared).await;
+            let result =
+                deadline.run_step("the decision on the branch", node.create_branch(prepared)).await;
             let is_unknown = |error: &Error| error.code == ErrorCode::OutcomeUnknown;
             let may_exist = result.as_ref().err().is_none_or(is_unknown);
             (result, may_exist)
@@ -50,7 +56,10 @@ async fn create_mapped_branch(call: &Call, request: &BranchRequest) -> Result<Cr
         Err(_) => Vec::from_iter((!may_exist).then_some(attempt_id)),
     };
     if !failed_ids.is_empty() {
-        withdraw_mappings(call, failed_ids).await;
+        // It continues after the reply if it is late.
+        let (service, user) = (call.service.clone(), call.principal.get_user().to_owned());
+        let withdrawal = tokio::spawn(withdraw_mappings(service, user, failed_ids));
+        let _ = tokio::time::timeout_at(deadline.get_time(), join_task(withdrawal)).await;
     }
     result
 }
@@ -77,8 +86,9 @@ pub async fn create_branch(call: &mut Call) -> HandlerResult {
     }
     call.principal.check_read_all(&create_prefix(&request.source))?;
     call.principal.check_write_all(&create_prefix(&request.destination))?;
+    let deadline = Deadline::start();
     call.service.node.check_branch(&request).await?;
-    let (branch, is_new) = create_mapped_branch(call, &request).await?;
+    let (branch, is_new) = create_mapped_branch(call, &request, deadline).await?;
     let reply = CreatedBranchReply { branch: branch.into(), is_new };
     Ok(create_json_response(StatusCode::CREATED, &reply))
 }

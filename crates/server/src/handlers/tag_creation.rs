@@ -19,6 +19,7 @@ use super::changes::check_finished_operations;
 use super::disclosure::Viewer;
 use super::downloads::get_content;
 use super::tags::TAG_MEMORY_BYTES;
+use crate::deadline::Deadline;
 use crate::http::*;
 use crate::service::Call;
 use crate::tags::*;
@@ -348,9 +349,15 @@ impl PreparedTag {
     }
 
     /// Saves the tag, and returns the owner of the name, which may be a concurrent request.
-    async fn claim_name(&self, node: &Arc<Node>, name: &TagName) -> Result<StoredTag> {
+    async fn claim_name(
+        &self,
+        node: &Arc<Node>,
+        name: &TagName,
+        deadline: Deadline,
+    ) -> Result<StoredTag> {
         let saved = node.save_change(self.header.clone(), vec![self.entry.clone()]).await?;
-        name.decide_owner(node, saved[0].version.change_id).await.map_err(|error| {
+        let decision = name.decide_owner(node, saved[0].version.change_id);
+        deadline.run_step("its numbering", decision).await.map_err(|error| {
             ErrorCode::OutcomeUnknown.with_message(format!(
                 "the tag is stored, but the owner of its name is not known yet ({error}); retry \
                  it with the same Idempotency-Key"
@@ -378,14 +385,14 @@ async fn decide_request(
     request: &TagRequest,
     request_id: &str,
 ) -> Result<(StoredTag, bool)> {
-    let node = &call.service.node;
+    let (node, deadline) = (&call.service.node, Deadline::start());
     let prepare_tag = || PreparedTag::create(call, name, request, request_id);
     let needs_record = request.number.is_none()
         && request.entries.is_none()
         && call.parts.headers.contains_key(header::IDEMPOTENCY_KEY);
     let (owner, prepared) = match &name.list_candidates(node).await?[..] {
         [] => match prepare_tag().await {
-            Ok(prepared) => (prepared.claim_name(node, name).await?, Some(prepared)),
+            Ok(prepared) => (prepared.claim_name(node, name, deadline).await?, Some(prepared)),
             Err(error) if !needs_record || error.code.is_transient() => return Err(error),
             // This site may lack the tag of an earlier attempt, which found other heads.
             Err(error) => match name.select_owner(node, &[]).await {
