@@ -1,6 +1,7 @@
 """Groups and access rules: their commands, their confirmation, and workspaces under a denial."""
 
 import asyncio
+import itertools
 import json
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import pytest
 
 from access.helpers import connect_client, create_rule, edit_access
 from access.test_revocations import wipe_cluster
-from cluster import Client, Cluster, build_target, gather_results
+from cluster import Client, Cluster, build_target, gather_results, wait_until
 from operations import create_user, open_dev, run_cli, send_json
 
 SECRET = "game/main/props/secret/plan.txt"
@@ -163,6 +164,44 @@ async def test_denial_maps_only_into_a_branch_that_has_won_its_race(rival: str) 
             await cluster.wait_until_converged()
             expected_status = 403 if reply.status == 201 else 200
             assert await get_read_statuses(cluster, kim, path) == {expected_status}
+
+
+@pytest.mark.xfail(strict=True, raises=PermissionError, reason="the mapping precedes the branch")
+async def test_branch_that_its_failed_node_never_created_maps_no_denial() -> None:
+    async with open_dev(nodes=3) as cluster:
+        creator, admin, absent = cluster.nodes[0], cluster.nodes[1].client, cluster.nodes[-1]
+        kim = await create_user(admin, "kim", read=[""])
+        await admin.save_file(SECRET, b"plan")
+        await edit_access(admin, create_rule("deny", "kim", "game/main/props/secret"))
+        # A silent node makes the creator wait between the mapping and the branch.
+        cluster.kill_nodes([absent])
+
+        async def abandon_branch(destination: str) -> bool:
+            """Return whether the creator was killed in time."""
+            body = {"source": "game/main", "destination": destination}
+            request = asyncio.ensure_future(
+                send_json(creator.client, "POST", "/v1/branches", **body)
+            )
+
+            async def find_problem() -> str | None:
+                mappings = (await admin.send_request("GET", "/v1/access")).get_json()["branches"]
+                return None if body in mappings or request.done() else "there is no mapping"
+
+            await wait_until(find_problem)
+            cluster.kill_nodes([creator])
+            await asyncio.gather(request, return_exceptions=True)
+            cluster.restart_nodes([creator])
+            await cluster.wait_until_ready([creator])
+            await admin.save_file(SECRET.replace("game/main", destination), b"public")
+            await run_cli(admin, "changes", "game")
+            branches = await admin.send_request("GET", build_target("branches", prefix=destination))
+            return not branches.get_json()["branches"]
+
+        for index in itertools.count():
+            if await abandon_branch(f"game/next{index}"):
+                break
+        if (await kim.read_file(SECRET.replace("main", f"next{index}"))).status == 403:
+            raise PermissionError("the denial applies to a file that is no copy")
 
 
 async def test_waiting_request_returns_nothing_of_a_branch_that_is_created_meanwhile() -> None:
