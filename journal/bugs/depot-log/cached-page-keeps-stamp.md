@@ -2,7 +2,8 @@
 
 - **Symptom.** After a late attempt of a repeated save had lowered its stamp, pages differed from `/v1/tree` until they were evicted.
 - **Cause.** A page's key had the log's digest, which does not cover stamps.
-- **Fix.** The key also has a digest of the stamps up to the number, and a page is cached only if the replica that read it had that digest. A tag's own pages, whose versions no number bounds, last 10 s.
+- **Fix.** The key also has a digest of the stamps up to the number, and a page is cached only if the replica that read it had that digest. A tag's own pages, whose versions no number bounds, at first only lasted 10 s.
+  Their key now also has each local replica's count of restamps, for three small calls a page. Such pages are few and cheap, so the first objection below does not apply. The 10 s remain for a version that only other sites have yet.
 
   | option | why not |
   |---|---|
