@@ -58,6 +58,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [What the manual contains](decisions/manual.md)
 - [Membership: intermediate epochs instead of a committed epoch](decisions/membership.md)
 - [One merge of trees](decisions/merge-trees.md)
+- [A farm of mounts that leaves the catalog alone](decisions/mount-farms.md)
 - [A read-only mount that the kernel serves by itself](decisions/mount.md)
 - [Splitting `Node` into components](decisions/node-components.md)
 - [One rebuild before the acknowledgement](decisions/one-rebuild.md)
@@ -366,6 +367,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A peer with a much longer round trip stayed down](bugs/requests/slow-peer-stays-down.md)
 - [Cached chunks of a replaced encoding failed reads forever](bugs/requests/stale-cached-chunks.md)
 - [A stalled download delayed the rebuilds of other files](bugs/requests/stalled-download.md)
+- [A new tag or branch added up the timeouts of its steps](bugs/requests/steps-add-their-timeouts.md)
 - [A suffix range of an empty file got 416](bugs/requests/suffix-range-of-empty-file.md)
 - [Two traffic tests failed when the machine stalled](bugs/requests/traffic-tests-fail-during-stalls.md)
 - [Any number of arriving snapshots were rebuilt at once](bugs/requests/unbounded-incoming-rebuilds.md)
