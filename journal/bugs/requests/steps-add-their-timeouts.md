@@ -1,6 +1,6 @@
 # A new tag or branch added up the timeouts of its steps
 
-- **Symptom.** On a starved machine, `PUT /v1/tags` and `POST /v1/branches` got their 504 after 11 to 15 s, against a promise of 10.
+- **Symptom.** On a starved machine, `PUT /v1/tags`, `POST /v1/branches` and `POST /v1/access` got their 504 after 11 to 15 s, against a promise of 10.
 - **Cause.** The save, its confirmation and the decision each had 8 s, and a refused branch also waited for the withdrawal of its mapping.
 - **Fix.** The steps after the first save end 9 s after the request's start, and a late withdrawal continues after the reply. One timeout for the whole handler would make a tag that must read a large tree fail for ever.
   For the same reason each step still gets 2 s, so a request whose earlier steps succeed after more than 8 s is answered late.

@@ -33,7 +33,8 @@ pub async fn edit_access(call: &mut Call) -> HandlerResult {
     let AccessEditRequest { edits } = call.read_json(ADMINISTRATION_BODY_BYTES_MAX).await?;
     let (start_time, Service { node, revocations, .. }) = (Instant::now(), &*call.service);
     let (user, request_id) = (call.principal.get_user(), compute_request_id(call, &edits).to_hex());
-    let paths = revocations.edit_access(node, user, &request_id[..32], &edits).await?;
+    let edit = revocations.edit_access(node, user, &request_id[..32], &edits);
+    let paths = Deadline::start().run_step("the edit of the rules", edit).await?;
     tracing::info!(?user, ?edits, "edited the access rules");
     reply_json(&RevocationReply {
         unconfirmed_nodes: node.announce_records(paths, start_time).await,
