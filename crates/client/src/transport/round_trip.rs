@@ -32,9 +32,10 @@ impl RoundTrip {
         });
     }
 
-    /// Records the `duration` of any request, which can only lower the estimate.
+    /// Records the `duration` of any request, which can only lower the estimate. It may include
+    /// handshakes, so it is no first sample.
     pub fn record_bound(&self, duration: Duration) {
-        if self.0.lock().is_none_or(|estimate| duration < estimate) {
+        if self.0.lock().is_some_and(|estimate| duration < estimate) {
             self.record_sample(duration);
         }
     }
@@ -51,7 +52,8 @@ mod tests {
             (0..count).for_each(|_| record(&round_trip, Duration::from_millis(duration_ms)));
             (round_trip.get_estimate().as_secs_f64() * 1000.0).round() as u64
         };
-        assert_eq!(record(1, RoundTrip::record_bound, 1), 1);
+        assert_eq!(record(1, RoundTrip::record_bound, 18), 0);
+        assert_eq!(record(1, RoundTrip::record_sample, 1), 1);
         assert_eq!(record(40, RoundTrip::record_sample, 6), 6);
         assert_eq!(record(100, RoundTrip::record_bound, 200), 6);
         assert_eq!(record(1, RoundTrip::record_sample, 10_000), 9);
