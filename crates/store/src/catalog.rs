@@ -21,6 +21,7 @@ mod numbers;
 mod pending_releases;
 mod preparation;
 mod recent_changes;
+mod recent_paths;
 mod record;
 mod recovery;
 mod restamps;
@@ -113,6 +114,7 @@ pub struct Catalog {
     unlogged_session: Mutex<Option<u64>>,
     timelines: Vec<Mutex<Timeline>>,
     recent_restamps: Mutex<RecentRestamps>,
+    recent_paths: recent_paths::RecentPaths,
     /// By partition.
     release_indexes: Vec<Mutex<ReleaseIndex>>,
     tables: Tables,
@@ -153,6 +155,7 @@ impl Catalog {
                 .map(|partition| Mutex::new(Timeline::new(partition)))
                 .collect(),
             recent_restamps: Mutex::default(),
+            recent_paths: Default::default(),
             release_indexes: (0..partition_count).map(|_| Mutex::default()).collect(),
             reserve: CatalogReserve::new(disk.clone()),
             closed_times: ClosedTimeFile::open(disk)?,

@@ -278,15 +278,16 @@ impl Catalog {
         as_of: u64,
         limit: usize,
     ) -> Result<(Vec<FileHeads>, FeedOffset)> {
-        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let (session, tables) = (self.enter_session()?, &self.tables);
         let (end, mut reader) = (as_of.min(tables.index.get_log_end()), TreeReader::new(tables));
         let select_ranges = |branch: &StoredBranch| branch.select_ranges(paths.get_ranges());
         let branch = tables
             .find_first_branch(after.sequence..end, |branch| !select_ranges(branch).is_empty());
         let (mut files, mut scanned_count, mut budget) = (Vec::new(), 0, PageBudget::new(limit));
         let scan_end = branch.as_ref().map_or(end, |branch| branch.addresses.start);
-        let mut next =
-            FeedOffset::from(tables.scan_entries(after.sequence..scan_end, |address, entry| {
+        let (mut next, unread) = (FeedOffset::from(scan_end), after.sequence..scan_end);
+        for range in self.recent_paths.select_ranges((tables, session.session), paths, unread)? {
+            let range_end = tables.scan_entries(range, |address, entry| {
                 let path = tables.require(entry.parse_path())?;
                 if paths.contains(path.get_folded()) {
                     let file = tables.get_file(path.get_folded())?;
@@ -305,7 +306,12 @@ impl Catalog {
                 }
                 scanned_count += 1;
                 Ok(break_if(is_feed_page_full(&files, &budget, scanned_count, limit)))
-            })?);
+            })?;
+            if is_feed_page_full(&files, &budget, scanned_count, limit) {
+                next = range_end.into();
+                break;
+            }
+        }
         if let Some(branch) = branch.filter(|_| files.is_empty() && next.sequence == scan_end) {
             let first_path = if after.sequence == scan_end { &after.folded_path } else { "" };
             let selection = (&*branch, select_ranges(&branch));
