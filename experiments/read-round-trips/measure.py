@@ -204,6 +204,10 @@ class Run:
                 )
             )
             for index in range(WORKSPACE_COUNT):
+                # Each replica is the first choice of two users.
+                await self.run_command(index, "locks", "depot/")
+                (file,) = (self.root / f"user{index}").rglob("*.layout")
+                file.write_text(json.dumps(json.loads(file.read_text()) | {"rotation": index}))
                 await self.run_command(index, "clone", f"depot/game/art/user{index}/", ".")
             load = asyncio.create_task(self.save_forever(session))
             for name in self.options.slow_nodes:

@@ -22,6 +22,9 @@ use crate::{ClientOptions, Error, Result};
 /// Hashing this many bytes costs about as much as the two thread switches of `run_blocking`.
 pub(crate) const SHORT_JOB_BYTES_MAX: u64 = 256 << 10;
 
+/// The first nodes of a `Route::Catalog`.
+const REPLICA_COUNT: usize = 3;
+
 /// A connection to one site. Clones share the connection pool and the knowledge of failed nodes.
 #[derive(Clone)]
 pub struct Client {
@@ -190,12 +193,42 @@ impl Client {
         policy: Policy,
         attempt: impl Fn(Arc<Endpoint>) -> F,
     ) -> Result<T> {
-        let topology = self.get_topology().await?;
-        let mut endpoints = topology.rank_endpoints(route);
+        let endpoints = self.select_endpoints(route).await?;
+        Failover::new(&self.transport, endpoints, policy, self.retry_timeout).run(attempt).await
+    }
+
+    async fn select_endpoints(&self, route: Route<'_>) -> Result<Vec<Arc<Endpoint>>> {
+        let mut endpoints = self.get_topology().await?.rank_endpoints(route);
         if route.has_equivalent_nodes() {
             Box::pin(self.transport.select_responsive_node(&mut endpoints)).await;
         }
-        Failover::new(&self.transport, endpoints, policy, self.retry_timeout).run(attempt).await
+        Ok(endpoints)
+    }
+
+    /// Like `request_json`. If the reply is late, another replica gets `hedge` once, although the first
+    /// node answers probes. It may decline with an empty reply.
+    pub(crate) async fn request_hedged<T: DeserializeOwned>(
+        &self,
+        route: Route<'_>,
+        request: Request,
+        hedge: Request,
+    ) -> Result<T> {
+        let endpoints = self.select_endpoints(route).await?;
+        // The second may have lost a race of handshakes.
+        let live = endpoints.iter().filter(|endpoint| !endpoint.is_suspect());
+        let other = live.take(REPLICA_COUNT).skip(1).last().cloned();
+        let second = async {
+            tokio::time::sleep(self.transport.get_probe_delay()).await;
+            self.send_for_json::<Option<T>>(other?, &hedge).await.ok()?
+        };
+        let policy = Policy::for_transfer(request.get_body_size());
+        let first = Failover::new(&self.transport, endpoints, policy, self.retry_timeout)
+            .run(|endpoint| self.send_for_json(endpoint, &request));
+        tokio::select! {
+            biased;
+            result = first => result,
+            Some(reply) = second => Ok(reply),
+        }
     }
 
     pub(crate) async fn send_for_json<T: DeserializeOwned>(

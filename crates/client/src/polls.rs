@@ -104,6 +104,8 @@ impl Client {
         let request = Request::new(Method::POST, "/v1/poll")
             .with_header(api::header::PREFER, api::MESSAGES_ONCE_PREFERENCE)
             .with_json(body)?;
-        self.request_json(get_prefix_route(&PathPrefix::parse(&body.prefix)?), request).await
+        let hedge = request.clone().with_header(api::header::PREFER, api::HEDGE_PREFERENCE);
+        let prefix = PathPrefix::parse(&body.prefix)?;
+        self.request_hedged(get_prefix_route(&prefix), request, hedge).await
     }
 }

@@ -204,7 +204,10 @@ fn list_file_routes() -> Vec<Route> {
             .with_query::<PatternsQuery>()
             .with_reply(describe_json::<PatternsReply>()),
         route!(POST "/v1/poll", Read, polls::poll_depot)
-            .with_summary("Get the token's rights, a depot's last number and its feeds at once")
+            .with_summary(
+                "Get the token's rights, a depot's last number and its feeds at once. With \
+                 `Prefer: hedge`, a busy node replies 204",
+            )
             .with_request(describe_json::<PollRequest>())
             .with_reply(describe_json::<PollReply>()),
     ]

@@ -464,6 +464,28 @@ impl World {
         Ok(machine.send_request(("chunk", 0), read).await?.bytes)
     }
 
+    /// Has `machine` announce the download of `versions`, and then looks them and their parents up
+    /// at `owner`.
+    pub async fn look_up_announced(
+        &self,
+        (machine, owner): (&Machine, &Machine),
+        versions: &[Version],
+    ) -> Result<Vec<Version>> {
+        let announce = async |node: Arc<Node>| {
+            node.announce_downloads(versions.to_vec());
+            Ok(())
+        };
+        machine.send_request(("announcement", 0), announce).await?;
+        sleep(Duration::from_millis(10)).await;
+        let requests = Vec::from_iter(versions.iter().flat_map(|version| {
+            let ids = version.entry.parents.iter().chain([&version.id]);
+            ids.map(|&id| (version.entry.path.clone(), id))
+        }));
+        let look_up =
+            async |node: Arc<Node>| node.get_cached_versions(&requests).await.into_iter().collect();
+        owner.send_request(("lookup", 0), look_up).await
+    }
+
     /// Reads the heads of `paths` as a poll does, and checks those of each file with one or none.
     pub async fn check_single_heads(&self, machine: &Machine, paths: &[FilePath]) -> Result<()> {
         let moment = self.history.lock().get_moment();

@@ -1,8 +1,14 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use deltastore_client::{
     Client, ClientOptions, Continuity, DepotPosition, FeedPosition, ListOptions, PollRequest,
 };
+use tokio::time::timeout;
 
 use crate::common::DevCluster;
+use crate::common::proxy::{Proxy, Verdict};
 use crate::run_command;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -47,4 +53,30 @@ async fn poll_returns_the_changed_files_their_numbers_and_the_continuity_of_the_
         request.position = Some(DepotPosition { number, digest: "other".into() });
         assert_eq!(client.poll_depot(&request).await.unwrap().continuity, Continuity::Broken);
     }
+}
+
+#[test]
+fn late_poll_is_answered_by_another_node() {
+    let cluster = DevCluster::start(2, 3);
+    // Both nodes answer probes, and the one that gets the first poll never answers that.
+    let has_polled = Arc::new(AtomicBool::new(false));
+    let proxies = ["a1", "a2"].map(|name| {
+        let has_polled = has_polled.clone();
+        Proxy::start(&cluster.get_node(name).url, move |line| {
+            if line.starts_with("POST /v1/poll") && !has_polled.swap(true, Ordering::SeqCst) {
+                loop {
+                    std::thread::park();
+                }
+            }
+            Verdict::Forward
+        })
+    });
+    let urls = proxies.iter().map(|proxy| proxy.url.clone()).collect();
+    let options = ClientOptions::new(urls, cluster.get_token().into());
+    let client = Client::new(ClientOptions { discovers_nodes: false, ..options }).unwrap();
+    let request = PollRequest { prefix: "art/".into(), ..Default::default() };
+    // Without a second attempt, only the timeout of 30 s ends the first.
+    let poll = async { timeout(Duration::from_secs(25), client.poll_depot(&request)).await };
+    let state = tokio::runtime::Runtime::new().unwrap().block_on(poll).unwrap().unwrap();
+    assert_eq!(state.continuity, Continuity::Unknown);
 }

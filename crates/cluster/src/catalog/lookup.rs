@@ -202,6 +202,20 @@ impl CatalogReader {
         results.into_iter().map(|(_, result)| result).collect()
     }
 
+    /// Like `get_versions`, without a call if the cache has all of a few versions.
+    pub async fn get_cached_versions(
+        self: &Arc<Self>,
+        requests: &[(FilePath, VersionId)],
+    ) -> Vec<Result<Version>> {
+        let find = |(path, id): &(FilePath, VersionId)| {
+            Some(select_version(Some(self.version_cache.get_version(*id)?), path, *id))
+        };
+        match (requests.len() <= SHORT_ENTRY_COUNT).then(|| requests.iter().map(find).collect()) {
+            Some(Some(versions)) => versions,
+            _ => self.get_versions(requests).await,
+        }
+    }
+
     /// Like `get_versions`, for versions that a replica has just reported.
     pub async fn get_known_versions(
         self: &Arc<Self>,

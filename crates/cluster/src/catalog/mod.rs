@@ -3,6 +3,7 @@
 mod copies;
 mod cursor;
 mod deferred_repair;
+mod download_hints;
 mod feed;
 mod feed_start;
 mod hash_search;
@@ -18,6 +19,7 @@ mod state;
 mod system_records;
 
 pub(crate) use copies::ListCopies;
+pub(crate) use download_hints::CacheVersions;
 pub(crate) use feed::ListChanges;
 pub(crate) use feed_start::FindFeedStart;
 pub(crate) use hash_search::SearchHashes;

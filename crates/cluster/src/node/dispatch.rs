@@ -11,8 +11,9 @@ use super::Node;
 use crate::announcement::{AnnounceRecords, ListRecordPaths};
 use crate::audit::RunPass;
 use crate::catalog::{
-    CoverChanges, ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog, GetSingleHeads,
-    GetSnapshot, ListChanges, ListCopies, ListFiles, ListFirstFiles, RepairFrom, SearchHashes,
+    CacheVersions, CoverChanges, ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog,
+    GetSingleHeads, GetSnapshot, ListChanges, ListCopies, ListFiles, ListFirstFiles, RepairFrom,
+    SearchHashes,
 };
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
@@ -187,6 +188,7 @@ define_request_kinds! {
     135 => ListIrregularFiles at trees,
     136 => CoverChanges at catalog_reader,
     210 => GetSingleHeads at catalog_reader,
+    211 => CacheVersions at catalog_reader,
     190 => GetTreeDigests at trees,
     215 => CountRestamps at trees,
     191 => StoreBatch at participant,

@@ -36,6 +36,12 @@ impl Node {
         self.rpc.get_view().list_silent_nodes()
     }
 
+    /// Returns whether this node has capacity for a request that another node may be answering, and
+    /// that takes about `call_count` calls.
+    pub fn admit_hedge(&self, call_count: u32) -> bool {
+        self.rpc.admit_hedge(call_count)
+    }
+
     pub fn get_site_name(&self) -> &Name {
         &self.rpc.site_name
     }
@@ -149,6 +155,20 @@ impl Node {
     /// Returns the result of `get_version` for each of `requests`.
     pub async fn get_versions(&self, requests: &[(FilePath, VersionId)]) -> Vec<Result<Version>> {
         self.catalog_reader.get_versions(requests).await
+    }
+
+    /// Like `get_versions`, without a call if this node has cached all of a few versions.
+    pub async fn get_cached_versions(
+        &self,
+        requests: &[(FilePath, VersionId)],
+    ) -> Vec<Result<Version>> {
+        self.catalog_reader.get_cached_versions(requests).await
+    }
+
+    /// Makes the owners of `versions` cache them and their parents, ahead of a client's download. It
+    /// does not wait.
+    pub fn announce_downloads(&self, versions: Vec<Version>) {
+        self.catalog_reader.announce_downloads(versions);
     }
 
     /// Fails as every read of `version` does if its content is purged.

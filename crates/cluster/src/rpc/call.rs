@@ -263,7 +263,7 @@ impl Rpc {
         let kind = if peer.is_remote { "wan_call" } else { "call" };
         let phase = Phase::start(kind, || format!("{} {}", std::any::type_name::<R>(), peer.name));
         if !peer.is_remote {
-            self.hedge_budget.record_call();
+            self.hedge_budget.record_calls(1);
         }
         if peer.is_self {
             return Box::pin(async move {

@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use deltastore_scheduler::JobContext;
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
 use super::call::Rpc;
 use super::failure::Outcome;
@@ -16,25 +17,36 @@ use super::view::Peers;
 
 /// A reply is late after twice the round trip and this margin.
 const LATE_MARGIN: Duration = Duration::from_millis(10);
-/// A node makes one second attempt for this many calls within its site,
+/// Second attempts may add one call for this many calls within the site.
 const CALLS_PER_HEDGE: u32 = 20;
-/// and this many more at most.
-const BURST_HEDGE_COUNT: u32 = 32;
+/// They may add this many more at once.
+const BURST_CALL_COUNT: u32 = 64;
 
-/// The calls by which recent second attempts exceed their share.
 #[derive(Default)]
-pub(super) struct HedgeBudget(AtomicU32);
+pub(super) struct HedgeBudget {
+    /// The calls by which recent second attempts exceed their share.
+    debt: AtomicU32,
+    /// Each millisecond after this counts as a call, so that a quiet node has a budget too.
+    credit_time: Mutex<Option<Instant>>,
+}
 
 impl HedgeBudget {
-    pub fn record_call(&self) {
-        let _ = self.0.fetch_update(Relaxed, Relaxed, |debt| debt.checked_sub(1));
+    pub fn record_calls(&self, count: u32) {
+        let subtract = |debt: u32| (debt > 0).then(|| debt.saturating_sub(count));
+        let _ = self.debt.fetch_update(Relaxed, Relaxed, subtract);
     }
 
-    fn try_spend(&self) -> bool {
-        let add_hedge = |debt| {
-            Some(debt + CALLS_PER_HEDGE).filter(|&debt| debt <= BURST_HEDGE_COUNT * CALLS_PER_HEDGE)
+    fn try_spend(&self, call_count: u32) -> bool {
+        let mut credit_time = self.credit_time.lock();
+        let credit_time = credit_time.get_or_insert_with(Instant::now);
+        let elapsed_ms = credit_time.elapsed().as_millis().min(u32::MAX.into()) as u32;
+        *credit_time += Duration::from_millis(elapsed_ms.into());
+        self.record_calls(elapsed_ms);
+        let add_calls = |debt| {
+            let debt = debt + call_count * CALLS_PER_HEDGE;
+            (debt <= BURST_CALL_COUNT * CALLS_PER_HEDGE).then_some(debt)
         };
-        self.0.fetch_update(Relaxed, Relaxed, add_hedge).is_ok()
+        self.debt.fetch_update(Relaxed, Relaxed, add_calls).is_ok()
     }
 
     /// Returns the outcome of `first`, or an earlier success of `second`, which starts after `delay`
@@ -47,7 +59,7 @@ impl HedgeBudget {
     ) -> Outcome<T> {
         let hedge = async {
             sleep(delay).await;
-            self.try_spend().then_some(second)?.await.ok()
+            self.try_spend(1).then_some(second)?.await.ok()
         };
         tokio::select! {
             biased;
@@ -58,6 +70,11 @@ impl HedgeBudget {
 }
 
 impl Rpc {
+    /// Returns whether the budget allows a client's second attempt, which takes `call_count` calls.
+    pub fn admit_hedge(&self, call_count: u32) -> bool {
+        self.hedge_budget.try_spend(call_count)
+    }
+
     /// Returns the outcome of `first`, which begins at the first of `peers`. If that is late while a
     /// client waits, `attempt` also runs at the second, provided that it is healthy and at this site.
     pub(crate) async fn run_hedged<T, F: Future<Output = Outcome<T>>>(
@@ -98,7 +115,7 @@ mod tests {
 
     /// Returns the attempt that decides a call whose first attempt takes `duration`.
     async fn run_call(budget: &HedgeBudget, duration: Duration, second: Outcome<u32>) -> u32 {
-        budget.record_call();
+        budget.record_calls(1);
         let first = async {
             sleep(duration).await;
             Ok(1)
@@ -115,11 +132,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn overload_adds_a_twentieth_of_the_calls_at_most() {
-        let (budget, mut hedge_count) = (HedgeBudget::default(), 0);
-        for _ in 0..10_000 {
-            hedge_count += run_call(&budget, LATE_MARGIN * 2, Ok(2)).await - 1;
-        }
-        assert!((500..=532).contains(&hedge_count), "hedge_count={hedge_count}");
+    async fn overload_adds_a_twentieth_of_the_calls_and_fifty_calls_a_second() {
+        let budget = HedgeBudget::default();
+        let count_hedges = |attempt_count, call_count| {
+            let try_spend = |_: &u32| {
+                budget.record_calls(call_count);
+                budget.try_spend(1)
+            };
+            (0..attempt_count).filter(try_spend).count()
+        };
+        assert_eq!([count_hedges(100, 0), count_hedges(10_000, 1)], [64, 500]);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_eq!(count_hedges(100, 0), 50);
+        assert_eq!(run_call(&budget, LATE_MARGIN * 2, Ok(2)).await, 1);
     }
 }

@@ -9,6 +9,10 @@ use crate::ChangeId;
 /// The feeds, and the paths, of one request to `/v1/poll`.
 pub const POLL_FEED_COUNT_MAX: usize = 64;
 
+/// The `Prefer` value of a poll that another node is answering late. A node without capacity for it
+/// replies 204.
+pub const HEDGE_PREFERENCE: &str = "hedge";
+
 /// The body of `POST /v1/poll`. The reply is a `PollReply`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -62,7 +66,7 @@ pub struct Losses {
 pub struct PollReply {
     pub identity: Identity,
     pub continuity: Continuity,
-    /// The last number that this site has. It is read before the feeds, which therefore include
+    /// The last number that this site has. The feeds include
     /// its tree. Null if the log did not answer in time, or the token may read none of the prefix.
     pub position: Option<DepotPosition>,
     /// Those of `unnumbered`, and of the changes in `feeds`, that are numbered up to `position`

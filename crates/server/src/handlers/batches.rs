@@ -41,7 +41,8 @@ pub async fn look_up_versions<'a>(
 ) -> Vec<Result<Version>> {
     let authorize = |(path, id)| Ok((call.principal.parse_stored(path)?, id));
     let requests: Vec<Result<(FilePath, VersionId)>> = references.map(authorize).collect();
-    let look_up = |requests: Vec<_>| async move { call.service.node.get_versions(&requests).await };
+    let look_up =
+        |requests: Vec<_>| async move { call.service.node.get_cached_versions(&requests).await };
     let authorize = |version: Result<Version>| {
         call.principal.authorize_version(Version { message: Default::default(), ..version? })
     };

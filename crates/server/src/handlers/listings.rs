@@ -55,10 +55,7 @@ pub fn estimate_file_bytes(files: &[FileHeads]) -> usize {
 /// Returns a function that applies the request's `MESSAGES_ONCE_PREFERENCE` to each version of a
 /// reply, and `Viewer::mark_version`.
 pub fn create_message_filter(call: &Call) -> impl FnMut(&mut VersionDocument) + use<> {
-    let values =
-        call.parts.headers.get_all(header::PREFER).into_iter().flat_map(|value| value.to_str());
-    let mut preferences = values.flat_map(|value| value.split(','));
-    let omits_repeats = preferences.any(|text| text.trim() == MESSAGES_ONCE_PREFERENCE);
+    let omits_repeats = call.has_preference(MESSAGES_ONCE_PREFERENCE);
     let (mut change_ids, viewer) = (HashSet::new(), Viewer::new(call));
     move |version| {
         viewer.mark_version(version);
@@ -149,6 +146,12 @@ impl Call {
 /// A feed omits the denied files for good, so its cursor is valid only while the rules give the same
 /// readable paths.
 impl Call {
+    pub fn has_preference(&self, preference: &str) -> bool {
+        let values = self.parts.headers.get_all(header::PREFER).into_iter();
+        let mut texts = values.flat_map(|value| value.to_str()).flat_map(|value| value.split(','));
+        texts.any(|text| text.trim() == preference)
+    }
+
     fn compute_rights_tag(&self, prefix: &PathPrefix) -> String {
         let paths = postcard::to_stdvec(&self.principal.select_readable(prefix));
         format!("{:.16}", blake3::hash(&paths.expect("paths are serializable")).to_hex())

@@ -26,6 +26,12 @@ const FEED_BYTES_MAX: usize = 1 << 20;
 /// The memory for each byte of a page: itself, and up to six bytes of escaped JSON.
 const REPLY_MEMORY_FACTOR: usize = 7;
 const FEED_CONCURRENCY: usize = 4;
+/// The calls of a poll, those to this node included.
+const POLL_CALL_COUNT: u32 = 8;
+/// A longer download hardly gains by one lookup less.
+const ANNOUNCED_FILE_COUNT_MAX: usize = 8;
+/// A client mostly reads fewer bytes through the node of its poll.
+const ANNOUNCED_BYTES_MIN: u64 = 256 << 10;
 
 fn describe_position(change: NumberedChange) -> DepotPosition {
     DepotPosition { number: change.number, digest: change.digest.to_string() }
@@ -59,6 +65,16 @@ fn select_position(
     last.filter(|last| known.is_none_or(|known| known.number <= last.number))
 }
 
+/// Prepares the owners of the files of `page` for their download, if they are few.
+fn announce_downloads(call: &Call, page: &FeedPage) {
+    let heads = page.files.iter().filter_map(|file| file.0.first());
+    let heads = heads.filter(|head| head.entry.content.is_some());
+    let sizes = heads.clone().flat_map(|head| head.entry.content).map(|content| content.size);
+    if page.files.len() <= ANNOUNCED_FILE_COUNT_MAX && sizes.sum::<u64>() > ANNOUNCED_BYTES_MIN {
+        call.service.node.announce_downloads(heads.cloned().collect());
+    }
+}
+
 /// Returns `None` if the cursor has expired, or is not one of this token's part of the prefix.
 async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Option<FeedPage>> {
     check_batch_size(feed.includes.len())?;
@@ -78,7 +94,7 @@ async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Opt
         Err(error) if error.code == ErrorCode::CursorExpired || !error.code.is_transient() => {
             Ok(None)
         }
-        page => page.map(Some),
+        page => page.inspect(|page| announce_downloads(call, page)).map(Some),
     }
 }
 
@@ -170,6 +186,9 @@ fn describe_losses(call: &Call) -> Losses {
 
 pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     let request: PollRequest = call.read_json(BATCH_JSON_BYTES_MAX).await?;
+    if call.has_preference(HEDGE_PREFERENCE) && !call.service.node.admit_hedge(POLL_CALL_COUNT) {
+        return Ok(create_empty_response());
+    }
     check_batch_size(request.unnumbered.len())?;
     check_limit("feed_count", request.feeds.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
     let limit = reserve_page(call, None)? / request.feeds.len().max(1);

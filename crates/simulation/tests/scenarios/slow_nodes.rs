@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use deltastore_cluster::Settings;
 use deltastore_model::{ErrorCode, FilePath, Name, Version};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::*;
@@ -180,4 +181,33 @@ fn spare_copy_serves_a_delta_beside_a_slow_owner() {
             assert_eq!(check_duration(read_delta(reader_index)).await.unwrap(), expected);
         });
     }
+}
+
+#[test]
+fn owner_needs_no_lookup_for_an_announced_download() {
+    let configure = |settings: &mut Settings| settings.version_cache_bytes = 1 << 20;
+    check_configured_scenario(&[9, 1], configure, async |world| {
+        let (layout, others) = (world.get_layout(), list_other_than_replicas(world, "a"));
+        let is_owner = |path: &FilePath| {
+            layout.sites[0].get_owner(path.compute_storage_key()).name == others[0].name
+        };
+        let mut paths = (0..).map(|index| FilePath::parse(&format!("depot/{index}")).unwrap());
+        let (path, mut versions) = (paths.find(is_owner).unwrap(), Vec::<Version>::new());
+        for _ in 0..2 {
+            let parents = Vec::from_iter(versions.last().map(|parent| parent.id));
+            let (path, content) = (path.clone(), Some(draw_bytes(8).into()));
+            let entry = IntentEntry { path, parents, content, copied_from: None };
+            versions.push(retry_save(world, "b1", &world.create_intent(vec![entry])).await);
+        }
+        world.wait_until_settled().await;
+        // That empties its cache.
+        others[0].schedule_restart(std::time::Duration::ZERO);
+        sleep_ms(1000).await;
+        world.wait_until_settled().await;
+        sleep_ms(5000).await;
+        let _delay = world.delay_messages(|message| message.request_kind == FIND_VERSIONS);
+        let replica = list_replicas(world, "a").remove(0);
+        let found = world.look_up_announced((&replica, &others[0]), &versions[1..]).await.unwrap();
+        assert!(found.iter().map(|found| found.id).eq(versions.iter().map(|saved| saved.id)));
+    });
 }
