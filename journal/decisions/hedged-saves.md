@@ -37,6 +37,13 @@ A hedged request for a large file is expensive: it promotes the chain, rebuilds 
 - The fallback declines if any job waits in that queue, or if it lacks a base of 256 KiB or more.
 - For 3 s after a win, that owner's delays are a quarter.
 
+Three sites of three nodes on one machine, 80 ms apart, where each `fsync` of one node sleeps 2 s. Whole `save` commands in ms, alternately, at a load average of about 200; the new build is a development build.
+
+| files of that owner | before | after | without the stall |
+|---|---|---|---|
+| five small edits, three runs | 2,140 to 4,121; 2,134 to 4,047; 2,128 to 3,995 | 156 to 187; 177 to 568; 148 to 213 | 110 to 780 |
+| three edits of a PNG of 21 MB, one run | 2,604, 3,048, 3,633 | 1,702, 1,114, 1,067 | 450 to 810 |
+
 | option | why not |
 |---|---|
 | Suspect a slow owner, so that all requests avoid it | Its reads and the other sites' deliveries would move too, for a stall of a second. It needs a rule for the way back. |
@@ -75,3 +82,8 @@ So the jobs of 0.3 to 1.3 s were that work on machines with one or two free core
 
 The typical save of a compressed file at full size takes 76 ms to scan, 44 to match and send, 36 at its holder, 100 for the other site and both commits, and 17 to start and exit. The first two are the client's CPU time, on eight cores.
 The confirmation after the commit must ask the holder, however slow it is.
+
+A save that reaches its owner in the first 100 ms after a restart took 520 and 960 ms. The other sites still had that node as down, and had to connect to it (300 ms) and ask for its term (85); its catch-up then replaced a generation,
+so the round was repeated. The node would have to send clients away until its warm-up has ended.
+
+With default options, the [check for stale edits](stale-editor-buffers.md) of the first save after a sync costs more than any stage above.

@@ -25,14 +25,14 @@ const LATE_DELAY_DIVISOR: u32 = 4;
 const BURST_COUNT_MAX: u64 = 16;
 
 /// Bounds the hedged requests that lose, which only add load. Each upload adds one credit.
-pub(crate) struct HedgeBudget {
+pub(crate) struct UploadHedgeBudget {
     cost: u64,
     credit_count: Mutex<u64>,
     /// By owner, when a hedged request last won.
     late_times: PeerMap<Option<Instant>>,
 }
 
-impl HedgeBudget {
+impl UploadHedgeBudget {
     /// One hedged request may lose for each `cost` uploads.
     pub fn new(cost: u64) -> Self {
         Self { cost, credit_count: Mutex::new(0), late_times: PeerMap::default() }
@@ -106,7 +106,7 @@ mod tests {
 
     #[test]
     fn budget_pays_for_one_request_for_each_cost_and_a_bounded_burst() {
-        let budget = HedgeBudget::new(32);
+        let budget = UploadHedgeBudget::new(32);
         let count_requests = |upload_count| {
             (0..upload_count).for_each(|_| budget.add_credits(1));
             (0..100).take_while(|_| budget.try_spend()).count()

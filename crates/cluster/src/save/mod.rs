@@ -15,7 +15,7 @@ mod rounds;
 pub(crate) use batches::{ReplicateBatch, StoreBatch};
 pub(crate) use coordinator::SaveCoordinator;
 pub(crate) use copies::AcknowledgeCopies;
-pub(crate) use hedging::HedgeBudget;
+pub(crate) use hedging::UploadHedgeBudget;
 pub(crate) use id_secret::EnsureIdSecret;
 pub use id_secret::ID_SECRET_RECORD_NAME;
 pub(crate) use participant::{CommitAtSite, Replicate, SaveParticipant, StoreContent};
