@@ -77,6 +77,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Recompression beside saves](decisions/recompression.md)
 - [One revision of the record format](decisions/record-format-3.md)
 - [The order of repair, and lost contents](decisions/repair-order-and-loss.md)
+- [A returning node](decisions/returning-node.md)
 - [Save As, copies and moves](decisions/save-as.md)
 - [The save path: who coordinates, and what a round trip buys](decisions/save-protocol.md)
 - [The stages of a whole save](decisions/save-stages.md)

@@ -94,3 +94,14 @@ Not measured: the p99 of saves, rotating disks, and the first pass over terabyte
 
 Seed 7300794, one of 1,200 fresh ones, ended with a content that no parity decoded. The first guess was that the content, whose save was never acknowledged, had not been covered. That was wrong: a byte of the parity's index had flipped in a
 block that the node had cached. The node went on reporting full coverage, and would have lost the stripe's location at its next start. The scrub read only the stripes. It now reads the index after them, as the content store's does.
+
+## The rate on limited links
+
+`experiments/parity/rebuild_rate.py`: 12 nodes, each in a network namespace with a token bucket in both directions. For each rebuilt byte, each of the 11 others sends 8/11 and receives 7/11, so the rebuilt node's link is the limit.
+At 200 Mbit/s, 194 MB of files with a median of 400 kB took 70% and 74% of it, from the first missing content to the last insert. That is a release build on tmpfs, at a load average of 200.
+
+## No stripe for minutes
+
+The independent check again found every node's lag equal to its uptime, under a purge each second and changes of 4,200 files on a starved machine, and this time hardly a stripe was written. A purge makes the next poll compare
+the summaries, in which every uncovered content makes its slot differ. Each slot then took two throttled steps in series, and a batch waited for 512 of them at its slowest source. The earlier scenario has too few files for that, and its steps take no time.
+One request now compares 256 slots, once for each batch. The cause was read from the code.

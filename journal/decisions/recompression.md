@@ -67,3 +67,38 @@ From 8 to 16 a CPU-second saves 127 kB, and from 16 to 19 only 40, which is half
 I expected the waste to be in tiny deltas of large files. It is not: the 635 deltas under 1/64 of their size took 2% of the time.
 
 A content above 4 MiB is now sampled only if an eighth of its encoding would reach the price, since no real-size history gained more than 11%. That skips every delta under 1/48 of its size.
+
+## Small contents beside large ones
+
+The standard load on an idle machine, 55 s, one run each. The first column was the machine's first run, so the differences are upper bounds:
+
+| | default | no spare copies | no parity | no recompression |
+|---|--:|--:|--:|--:|
+| nodes' CPU ms for each saved MB; of that after the load | 18.7; 5.3 | 15.8; 4.8 | 15.9; 4.5 | 15.4; 3.2 |
+| stored kB for each saved MB | 58.0 | 57.8 | 57.2 | 57.6 |
+| peak of the nodes' directories, GiB | 36.2 | 22.2 | 27.5 | 36.0 |
+
+The space that spare copies and parity had added is their own files, 9.3 and 8.6 GiB: every file of this load is in use, and a stripe of three nodes has two pieces. I had suspected preallocation and garbage.
+
+Each trial's thread time and gain, logged at 0.3 of that load, for all nodes:
+
+| contents | stored MB | saved MB | CPU s, of the run's 122 |
+|---|--:|--:|--:|
+| up to 4 MiB, stored in under 16 KiB | 1.4 | 0.2 | 0.8 |
+| up to 4 MiB, longer | 35 | 3.4 | 23.8 |
+| larger | 765 | 0 | 2.0 |
+
+So each trial met its price, at 150 kB for a CPU-second, and yet a fifth of the nodes' time bought 0.5% of their space.
+
+| option | verdict |
+|---|---|
+| off by default | A depot of source and text would grow by 13 to 52%. |
+| a higher price | It has the same cost there, since the trials of a depot of small files are no more profitable. |
+| skipping encodings under 1/16 of the store's mean | It would save less than half of the time, and costs a depot of small files too. |
+| one site recompresses, and the others fetch its result | It saves two thirds, but each result crosses the WAN and is rebuilt again. |
+| **Each large content lets a twelfth of its stored bytes of small ones be skipped** | Chosen. A store of small files is unchanged. At the best gain that we have seen, a third, any other grows by under 3%. |
+
+The allowance is in memory, so after a restart small contents are recompressed until a large one has passed.
+
+The rest of the time after the load is the deferred rebuild, about 3 ms/MB, which invariant 1 requires: 45% of its bytes start from a cold chain. No run contains a scrub of its own saves, which [rebuilds](one-rebuild.md) each new content
+at its first holder from a cold chain. **The goal of 10 ms/MB is out of reach of background work:** the load itself takes 11 to 13.

@@ -34,3 +34,8 @@ A step now rebuilds its 32 contents, appends them under one lock, and caches non
 
 **The goal is still missed here, and an idle machine was again not measured.** The node got one core: its threads ran for 3.2 s and waited 19.9 s in the run queue. At 42 µs, 400 Mbit/s needs 5.3 cores, and at most 8 µs
 under the lock, where each record still has its own write and index update. Recently saved contents now come from a [spare copy](spare-copies.md) instead.
+
+## What stands in the way
+
+A release build with parity took 60 µs for each of 99,521 contents, at 77 Mbit/s and a load average of 145. Its profile is flat: the searches of all B-trees together are about a tenth, thread switches 8%, and BLAKE3, zstd and the checksums 3%.
+A content is looked up in the index by the follower, the audit, the batch, the offer of bases and the insert, and is copied between their sets. Reaching 400 Mbit/s needs a transfer of whole slots that bypasses that queue, which was not built.

@@ -71,5 +71,5 @@ In that run a killed or paused node changed the waits little, but they were far 
 ## What stands in the way
 
 - A file's first save after the fault copies its chain, and rebuilds from a cold base: 9.5 CPU ms/MB against 3.1. A hard link would avoid the copy on one volume.
-- The returning owner rebuilds every promoted link from a cold chain in the handoff, although it has most of them. At full size a restarted node used five cores for 45 s, its own catch-up included.
+- The returning owner rebuilds every promoted link from a cold chain in the handoff, although it has most of them. At full size a restarted node used five cores for 45 s, its own catch-up included. See [a returning node](returning-node.md).
 - The versions that were saved during an outage, and all after the fallback's restart, get their spares only with the file's next use.
