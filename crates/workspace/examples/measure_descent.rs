@@ -27,7 +27,7 @@ fn measure_history(directory: &Path) -> [usize; 6] {
     paths.sort();
     let contents: Vec<_> = paths.iter().map(|path| Arc::new(fs::read(path).unwrap())).collect();
     let size = contents.iter().map(|content| content.len()).max().unwrap_or(0) as u64;
-    let parameters = Parameters::choose(&paths[paths.len() - 1], size).unwrap();
+    let parameters = Parameters::choose(&paths[paths.len() - 1], size, paths.len()).unwrap();
     let omits_raw = std::env::var_os("OMITS_RAW").is_some();
     let read_file = |path: &PathBuf| {
         let read = |parameters| ChunkedFile::read(path, parameters, &std::env::temp_dir()).unwrap();

@@ -227,7 +227,7 @@ mod tests {
         }
         let mut file = tempfile::NamedTempFile::new().unwrap();
         file.write_all(&zstd::encode_all(&bytes[..], 1).unwrap()).unwrap();
-        let parameters = Parameters::choose(file.path(), 300_000).unwrap();
+        let parameters = Parameters::choose(file.path(), 300_000, 3).unwrap();
         ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
     }
 
@@ -235,7 +235,7 @@ mod tests {
         let [edited, older, newer] = texts.map(|text| {
             let mut file = tempfile::NamedTempFile::new().unwrap();
             file.write_all(text.replace(' ', "\n").as_bytes()).unwrap();
-            let parameters = Parameters::choose(file.path(), 100).unwrap();
+            let parameters = Parameters::choose(file.path(), 100, 3).unwrap();
             ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
         });
         compare_files(&edited, &older, &newer).unwrap().is_reversal

@@ -24,6 +24,8 @@ const PADDING_BYTES: u64 = hashes::PADDING_BYTES as u64;
 /// A Zstandard file is decompressed to at most this multiple of the nominal size.
 const EXPANSION_MAX: u64 = 32;
 const EXPANSION_MEAN: u64 = 4;
+/// The decompressed files of one comparison share this much memory equally.
+const MEMORY_BYTES_MAX: u64 = 768 << 20;
 
 pub struct Chunk {
     pub hash: u64,
@@ -34,6 +36,7 @@ pub struct Chunk {
 #[derive(Clone, Copy)]
 pub struct Parameters {
     nominal_size: u64,
+    file_count: usize,
     form: Form,
 }
 
@@ -47,14 +50,14 @@ enum Form {
 }
 
 impl Parameters {
-    /// Chooses the parameters for the versions of the file `path`, of which the largest has `nominal_size`.
-    pub fn choose(path: &Path, nominal_size: u64) -> io::Result<Self> {
+    /// Chooses the parameters for `file_count` versions of the file `path`, of which the largest has `nominal_size`.
+    pub fn choose(path: &Path, nominal_size: u64, file_count: usize) -> io::Result<Self> {
         let form = match open_decoder(path)? {
             Some(_) => Form::Decompressed,
             None if has_compressed_streams(&FileSource::new(File::open(path)?)?)? => Form::Tokens,
             None => Form::Bytes,
         };
-        Ok(Self { nominal_size, form })
+        Ok(Self { nominal_size, file_count, form })
     }
 
     /// Returns the parameters that compare the bytes of the files, if these compare their tokens.
@@ -98,9 +101,10 @@ impl ChunkedFile {
 
     /// Like `new`. A large Zstandard file is decompressed into `directory`.
     pub fn read(path: &Path, parameters: Parameters, directory: &Path) -> io::Result<Self> {
-        if parameters.form == Form::Decompressed
-            && let Some(output) =
-                decompress_file(path, EXPANSION_MAX * parameters.nominal_size, directory)?
+        let Parameters { nominal_size, file_count, form } = parameters;
+        let limits = (EXPANSION_MAX * nominal_size, MEMORY_BYTES_MAX / file_count as u64);
+        if form == Form::Decompressed
+            && let Some(output) = decompress_file(path, limits, directory)?
         {
             return Self::new(output, parameters);
         }

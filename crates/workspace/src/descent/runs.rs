@@ -75,7 +75,11 @@ impl Batch {
         partition_count: usize,
     ) -> io::Result<Self> {
         let (start, hash_max) = (chunks[0].0.shingles.start, u64::MAX / stride);
-        let (mut samples, mut spans, mut unsorted) = (Vec::new(), Vec::new(), Vec::new());
+        let lengths = chunks.iter().map(|(chunk, _)| chunk.shingles.end - chunk.shingles.start);
+        let capacity = (lengths.sum::<u64>() / stride * 9 / 8) as usize;
+        let (mut samples, mut unsorted) =
+            (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let mut spans = Vec::new();
         let mut partition_starts = vec![0; partition_count + 1];
         for span in chunks.chunk_by(|left, right| left.1 == right.1) {
             let range = span[0].0.shingles.start..span[span.len() - 1].0.shingles.end;

@@ -9,9 +9,6 @@ use deltastore_delta::{FileSource, ReadAt};
 use deltastore_scheduler::map_in_parallel;
 use zstd::zstd_safe::{find_frame_compressed_size, get_frame_content_size};
 
-/// A file or an output that is larger is decompressed on one thread, into a temporary file.
-const MEMORY_BYTES_MAX: u64 = 256 << 20;
-
 /// Returns `None` unless `path` is a Zstandard file.
 pub fn open_decoder(path: &Path) -> io::Result<Option<impl Read + use<>>> {
     let mut decoder = BufReader::with_capacity(1 << 17, zstd::Decoder::new(File::open(path)?)?);
@@ -37,16 +34,16 @@ fn decompress_frames(mut input: &[u8], size_max: u64) -> Option<Vec<u8>> {
 }
 
 /// Returns the first `size_max` bytes of the output of the file `path`, or `None` if that is no valid
-/// Zstandard file. A temporary file is in `directory`.
+/// Zstandard file. Beyond `memory_bytes_max`, one thread writes it to a temporary file in `directory`.
 pub fn decompress_file(
     path: &Path,
-    size_max: u64,
+    (size_max, memory_bytes_max): (u64, u64),
     directory: &Path,
 ) -> io::Result<Option<Arc<dyn ReadAt>>> {
     let Some(decoder) = open_decoder(path)? else { return Ok(None) };
-    if path.metadata()?.len() <= MEMORY_BYTES_MAX
+    if path.metadata()?.len() <= memory_bytes_max
         && let Some(output) =
-            decompress_frames(&std::fs::read(path)?, size_max.min(MEMORY_BYTES_MAX))
+            decompress_frames(&std::fs::read(path)?, size_max.min(memory_bytes_max))
     {
         return Ok(Some(Arc::new(output)));
     }
@@ -73,7 +70,7 @@ mod tests {
         let read_output = |input: &[u8], size_max| {
             let path = directory.path().join("input");
             std::fs::write(&path, input).unwrap();
-            let output = decompress_file(&path, size_max, directory.path()).unwrap()?;
+            let output = decompress_file(&path, (size_max, u64::MAX), directory.path()).unwrap()?;
             let mut bytes = vec![0; output.get_length() as usize];
             output.read_exact_at(&mut bytes, 0).unwrap();
             Some(bytes)

@@ -91,8 +91,10 @@ pub async fn find_stale_edits(
         Ok(loaded.map(|loaded| StaleEdit { index, origin_index, loaded }))
     };
     let checks = stream::iter(unsaved.iter().enumerate()).map(check_file);
-    let edits: Vec<_> = checks.buffered(CONCURRENT_FILE_COUNT).try_collect().await?;
-    Ok(edits.into_iter().flatten().collect())
+    let edits: Vec<_> = checks.buffer_unordered(CONCURRENT_FILE_COUNT).try_collect().await?;
+    let mut edits = Vec::from_iter(edits.into_iter().flatten());
+    edits.sort_by_key(|edit| edit.index);
+    Ok(edits)
 }
 
 /// Stores which version the editor has named for each of `edits`, so that a save of the same content
@@ -165,22 +167,29 @@ async fn download_missing_versions(
     mut paths: Vec<Option<PathBuf>>,
     directory: &Path,
 ) -> Result<Vec<Option<PathBuf>>> {
-    for (index, version) in versions.iter().enumerate() {
-        if paths[index].is_some() {
-            continue;
-        }
-        // An equal base is copied without a lookup of the version.
-        let mut others = versions.iter().zip(&paths).filter(|(v, _)| v.content != version.content);
-        let base = others.find_map(|(version, path)| {
-            Some(LocalBase { file: path.clone()?, version: version.clone() })
-        });
-        let output = directory.join(version.id.to_string());
-        let downloads = vec![Download { version: version.clone(), output: output.clone(), base }];
-        let mut results = depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await;
-        paths[index] = match results.remove(0) {
-            Err(error) if error.get_code().is_some() && !error.is_transient() => None,
-            result => result.map(|()| Some(output))?,
+    let mut missing = Vec::from_iter((0..versions.len()).filter(|&index| paths[index].is_none()));
+    while !missing.is_empty() {
+        // Without any file, the latest version is downloaded first, as the base of the others.
+        let has_base = paths.iter().any(Option::is_some);
+        let indexes = missing.split_off(if has_base { 0 } else { missing.len() - 1 });
+        let create_download = |&index: &usize| {
+            let version = versions[index].clone();
+            // An equal base is copied without a lookup of the version.
+            let mut others =
+                versions.iter().zip(&paths).filter(|(v, _)| v.content != version.content);
+            let base = others.find_map(|(version, path)| {
+                Some(LocalBase { file: path.clone()?, version: version.clone() })
+            });
+            Download { output: directory.join(index.to_string()), version, base }
         };
+        let downloads = indexes.iter().map(create_download).collect();
+        let results = depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await;
+        for (index, result) in indexes.into_iter().zip(results) {
+            paths[index] = match result {
+                Err(error) if error.get_code().is_some() && !error.is_transient() => None,
+                result => result.map(|()| Some(directory.join(index.to_string())))?,
+            };
+        }
     }
     Ok(paths)
 }
@@ -224,7 +233,8 @@ impl<T: Clone + Sync> ComparedFiles<T> {
     }
 
     fn find_loaded_version(&self, directory: &Path) -> io::Result<Option<T>> {
-        let parameters = Parameters::choose(&self.edited, self.size)?;
+        let file_count = 1 + self.older.len() + self.newer.len();
+        let parameters = Parameters::choose(&self.edited, self.size, file_count)?;
         if let Some(raw) = parameters.find_raw().filter(|_| !self.is_unread) {
             let (edited, older, newer) = self.read_files(raw, directory)?;
             let is_succeeded =
