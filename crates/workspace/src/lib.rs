@@ -8,6 +8,7 @@
 //! folded. The `async` functions also do blocking file I/O, so call them with `Runtime::block_on`,
 //! not from a spawned task.
 
+mod batches;
 pub mod commands;
 mod descent;
 mod names;

@@ -27,6 +27,7 @@ use deltastore_scheduler::Phase;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::batches::map_batch;
 use crate::state::file::{FileState, FileSummary};
 use crate::state::records::is_file_key;
 use crate::state::setting::Setting;
@@ -50,11 +51,21 @@ pub struct Update(Batch);
 impl Update {
     /// Sets the state of the file `key`, or removes a state that holds no information.
     pub fn put_file(&mut self, key: &str, file: &FileState) {
-        let is_empty = file.base.is_none()
-            && !file.is_marked()
-            && file.get_recorded_mode() == Default::default()
-            && file.list_loaded_bases().all(|base| base.value.is_none());
-        self.put_value(key.as_bytes(), if is_empty { Vec::new() } else { encode_file(file) });
+        self.put_value(key.as_bytes(), encode_file_update(file));
+    }
+
+    /// Like `put_file` for the key and the state that `describe_file` returns for each of `items`.
+    pub fn put_files<'a, T: Send>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        describe_file: impl Fn(T) -> (&'a String, FileState) + Send + Sync,
+    ) {
+        let records = map_batch(items, |item| {
+            let (key, file) = describe_file(item);
+            (Bytes::copy_from_slice(key.as_bytes()), encode_file_update(&file).into())
+        });
+        // Sorted records build a map in linear time.
+        self.0.append(&mut records.into_iter().collect());
     }
 
     /// An empty `value` removes `key`.
@@ -81,6 +92,15 @@ impl Update {
 
 fn encode_file(file: &FileState) -> Vec<u8> {
     encode_value(&(file.is_tracked(), file.is_marked(), file))
+}
+
+/// Returns no bytes if `file` holds no information.
+fn encode_file_update(file: &FileState) -> Vec<u8> {
+    let is_empty = file.base.is_none()
+        && !file.is_marked()
+        && file.get_recorded_mode() == Default::default()
+        && file.list_loaded_bases().all(|base| base.value.is_none());
+    if is_empty { Vec::new() } else { encode_file(file) }
 }
 
 type SyncLog = Box<dyn FnOnce() -> Result<()> + Send>;

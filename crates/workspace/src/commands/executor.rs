@@ -20,6 +20,7 @@ use std::collections::{BTreeSet, HashSet};
 use deltastore_client::Result;
 use deltastore_model::{ErrorCode, fold_path};
 
+use crate::batches::{drop_batch, map_batch};
 use crate::commands::executor::aliases::{record_aliases, rename_aliases};
 use crate::commands::executor::ignore_files::{prune_ignore_files, retain_ignore_files};
 use crate::commands::executor::permissions::update_moved_permissions;
@@ -54,13 +55,22 @@ pub struct Applied {
     pub has_retained_files: bool,
 }
 
-/// Adds the state after `result` to `update`, and the outcome to `applied`.
-fn record_result(write: &Write, result: &WriteResult, update: &mut Update, applied: &mut Applied) {
-    let Write { key, file, local, target, value, source, .. } = write;
+/// Returns the state of the file of `write` after `result`.
+fn create_final_state(write: &Write, result: &WriteResult) -> FileState {
     match result {
         Ok(stat) => {
-            let stat = stat.filter(|_| *value == target.get_base_value());
-            update.put_file(key, &FileState { stat, ..target.clone() });
+            let stat = stat.filter(|_| write.value == write.target.get_base_value());
+            FileState { stat, ..write.target.clone() }
+        }
+        // The failure may have shown that the metadata hides an edit.
+        Err(_) => FileState { stat: None, ..write.file.clone() },
+    }
+}
+
+fn record_outcome(write: &Write, result: &WriteResult, applied: &mut Applied) {
+    let Write { key, local, target, value, source, .. } = write;
+    match result {
+        Ok(_) => {
             let kind = ChangeKind::classify(local.is_some(), value.is_some());
             let id = match source {
                 WriteSource::Version(version) => Some(version.id),
@@ -71,8 +81,6 @@ fn record_result(write: &Write, result: &WriteResult, update: &mut Update, appli
             applied.files.push(FileChange { path: target.path.clone(), kind, id, copied_from });
         }
         Err(error) => {
-            // The failure may have shown that the metadata hides an edit.
-            update.put_file(key, &FileState { stat: None, ..file.clone() });
             applied.failures.push(Failure::new(&target.path, error));
             applied
                 .purged_keys
@@ -116,13 +124,14 @@ fn commit_intentions(workspace: &mut Workspace, plan: &mut Plan) -> Result<Pendi
     if !plan.writes.is_empty() {
         workspace.state.record_merge_reversals(&mut update, &plan.writes)?;
         retain_ignore_files(workspace, &mut update, plan)?;
-        let writes = plan.writes.iter().map(|w| (w.key.clone(), w.target.clone(), w.value));
+        let writes = map_batch(&plan.writes, |w| (w.key.clone(), w.target.clone(), w.value));
         let renames = plan.list_renames().filter_map(|(old, new)| {
             let old_value = get_local_value(&old.local)?;
             Some(PendingRename { old_key: old.key.clone(), old_value, new_key: new.key.clone() })
         });
-        let pending = PendingWrites { writes: writes.collect(), renames: renames.collect() };
+        let pending = PendingWrites { writes, renames: renames.collect() };
         update.put_setting(setting::PENDING_WRITES, &pending);
+        drop_batch(pending.writes);
         workspace.files.clear_write_log();
     }
     match !plan.writes.is_empty() && plan.writes.iter().all(Write::replaces_content) {
@@ -165,8 +174,11 @@ pub async fn apply_plan(
         workspace.cache.evict_files();
     }
     finish_replacements(workspace, (&plan.writes, &mut results), replacing, &mut update);
+    update.put_files(plan.writes.iter().zip(&results), |(write, result)| {
+        (&write.key, create_final_state(write, result))
+    });
     for (write, result) in plan.writes.iter().zip(&results) {
-        record_result(write, result, &mut update, &mut applied);
+        record_outcome(write, result, &mut applied);
         let is_absent = match result {
             Ok(_) => write.value.is_none(),
             Err(_) => !write.local.as_ref().is_some_and(LocalFile::is_directory),
@@ -181,7 +193,9 @@ pub async fn apply_plan(
     let renames = Vec::from_iter(plan.list_renames().map(|(old, new)| (&*old.key, &*new.key)));
     update_moved_permissions(workspace, plan.writes.iter().map(|write| &*write.key), &renames)?;
     let mut update = Update::default();
-    finish_writes(workspace, &mut update, &absent_keys, &mut applied).map(|()| (applied, update))
+    finish_writes(workspace, &mut update, &absent_keys, &mut applied)?;
+    drop_batch(plan.writes);
+    Ok((applied, update))
 }
 
 /// Applies a plan that makes unsaved work, under the locks that it needs. A lock that another holder

@@ -10,8 +10,10 @@ use std::sync::Arc;
 use deltastore_client::{Error, ListedFile, Result, Tree, TreeSelector, VersionReference};
 use deltastore_model::fold_path;
 use deltastore_scheduler::Phase;
+use deltastore_system::run_blocking;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::batches::drop_batch;
 use crate::commands::executor::execute_plan;
 use crate::commands::held_locks::settle_locks;
 use crate::commands::lost_versions::check_history;
@@ -35,6 +37,8 @@ use crate::state::{Update, setting};
 use crate::working_copy::scan::scan_files;
 use crate::workspace::Workspace;
 
+const CONCURRENT_BATCH_COUNT: usize = 4;
+
 /// The included files of the new branch.
 #[derive(Default)]
 struct Listing {
@@ -44,24 +48,31 @@ struct Listing {
 }
 
 impl Listing {
-    fn add_files(mut self, prefix: &Prefix, included: &Selection, files: Vec<ListedFile>) -> Self {
+    fn from_files(prefix: &Prefix, included: &Selection, files: Vec<ListedFile>) -> Self {
         let prefix_length = fold_path(prefix.as_str()).len();
+        let mut listing = Self { files: Vec::with_capacity(files.len()), newest: None };
         for ListedFile { path, heads } in files {
             let key = &path.get_folded()[prefix_length..];
             let Some(head) = heads.last().filter(|_| included.contains(key)) else { continue };
             let time_us = head.time.as_microsecond();
-            if self.newest.as_ref().is_none_or(|newest| newest.time_us < time_us) {
-                self.newest = Some(Sentinel { key: key.into(), id: head.id, time_us });
+            if listing.newest.as_ref().is_none_or(|newest| newest.time_us < time_us) {
+                listing.newest = Some(Sentinel { key: key.into(), id: head.id, time_us });
             }
             let base = Base::from_version(head);
             let has_value = |other| FileValue::from_version(other) == base.value;
-            self.files.push(BranchFile {
+            listing.files.push(BranchFile {
                 key: key.into(),
                 path: prefix.get_relative_path(&head.path).into(),
                 base: heads.iter().all(has_value).then_some(base).filter(|_| !head.purged),
                 needs_sync: heads.len() > 1 || head.purged,
             });
         }
+        listing
+    }
+
+    fn append_listing(mut self, mut later: Self) -> Self {
+        self.files.append(&mut later.files);
+        self.newest = later.newest.into_iter().chain(self.newest).max_by_key(|s| s.time_us);
         self
     }
 
@@ -197,10 +208,16 @@ fn start_listing(
     let starts = list_disjoint_prefixes(included.list_roots()).into_iter();
     let streams =
         starts.map(|start| depot.cluster.stream_tree(shared.clone(), prefix.join_key(&start)));
-    let listing = stream::iter(Vec::from_iter(streams))
-        .flatten()
-        .try_fold(Listing::default(), move |listing, files| {
-            futures::future::ok(listing.add_files(&prefix, &included, files))
+    let batches = stream::iter(Vec::from_iter(streams)).flatten();
+    let convert_batch = move |files| {
+        let (prefix, included) = (prefix.clone(), included.clone());
+        run_blocking(move || Ok(Listing::from_files(&prefix, &included, files)))
+    };
+    let batches = batches.map_ok(convert_batch);
+    let listing = batches
+        .try_buffered(CONCURRENT_BATCH_COUNT)
+        .try_fold(Listing::default(), |listing, later| {
+            futures::future::ok(listing.append_listing(later))
         });
     deltastore_system::join_task(tokio::spawn(listing))
 }
@@ -258,6 +275,7 @@ pub async fn switch_branch(
     let checkpoint = Checkpoint { cursor: None, position: Some(tree.position), scope };
     let prefixes = [&depot.prefix, prefix];
     workspace.state.replace_branch(prefixes, &listing.files, checkpoint, listing.newest)?;
+    drop_batch(listing.files);
     workspace.prefix = prefix.clone();
     drop(phase);
     let mut report = sync_files(workspace, &new_depot, &all, &Default::default()).await?;

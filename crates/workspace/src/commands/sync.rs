@@ -13,6 +13,7 @@ use std::mem::take;
 
 use deltastore_client::{Error, Result};
 
+use crate::batches::drop_batch;
 use crate::commands::executor::apply_plan;
 use crate::commands::file_ids::fetch_missing_file_ids;
 use crate::commands::held_locks::{prefetch_locks, recover_locks, settle_listed_locks};
@@ -302,7 +303,7 @@ async fn write_batch(
         Sentinel::find_newest(&heads, None),
         false,
     )?;
-    drop(heads);
+    drop_batch(heads);
     let (applied, update) = apply_plan(workspace, Some(depot), plan).await?;
     workspace.state.commit_deferred(update)?;
     if let [Failure { path, message }, _, ..] = &applied.failures[..]

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::Result;
 
+use crate::batches::map_batch;
 use crate::paths::list_directories;
 use crate::plan::WorkingFile;
 use crate::report::Conflict;
@@ -30,10 +31,13 @@ fn has_file(state: &State, heads: &HeadsByKey, key: &str) -> Result<bool> {
 /// Returns the collisions that involve a file of `heads`.
 pub fn find_collisions(state: &State, heads: &HeadsByKey) -> Result<Collisions> {
     let mut candidates = BTreeSet::new();
-    for (key, _) in heads.iter().filter(|(_, heads)| has_content(heads)) {
+    let present = heads.iter().filter(|(_, heads)| has_content(heads));
+    for (key, has_nested_record) in
+        map_batch(present, |(key, _)| (key, state.has_nested_record(key)))
+    {
         // A directory that is present has all its own directories present.
         list_directories(key).rev().all(|directory| candidates.insert(directory));
-        if state.has_nested_record(key)? {
+        if has_nested_record? {
             candidates.insert(key);
         }
     }

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use deltastore_client::Result;
 
+use crate::batches::map_batch;
 use crate::names::is_marker;
 use crate::plan::collision::Collisions;
 use crate::plan::{Plan, WorkingFile};
@@ -185,16 +186,21 @@ impl SyncPlanner<'_> {
         collisions: &Collisions,
         colliding: Vec<WorkingFile>,
     ) -> Result<Vec<Advance<'a>>> {
-        let (blocked, mut advances) = (self.find_blocked_keys(collisions, colliding), Vec::new());
-        for (key, heads) in heads {
+        let (blocked, policy) = (self.find_blocked_keys(collisions, colliding), self.policy);
+        let steps = map_batch(heads, |(key, heads)| -> Result<_> {
             let file = state.find_file(key, heads.first().map_or("", |head| &head.path))?;
-            let is_blocked = blocked.contains(key);
-            let show_collision = |target| match is_blocked || collisions.contains_key(key) {
-                true => postpone_file(target, heads),
-                false => target,
-            };
-            let writable_heads = if is_blocked { &[][..] } else { heads };
-            let recorded = match choose_step(&file, writable_heads, self.policy) {
+            let writable_heads = if blocked.contains(key) { &[][..] } else { heads };
+            Ok((choose_step(&file, writable_heads, policy), file))
+        });
+        let mut advances = Vec::with_capacity(heads.len());
+        for ((key, heads), step) in heads.iter().zip(steps) {
+            let show_collision =
+                |target| match blocked.contains(key) || collisions.contains_key(key) {
+                    true => postpone_file(target, heads),
+                    false => target,
+                };
+            let (step, file) = step?;
+            let recorded = match step {
                 Step::Advance(target) => {
                     advances.push(Advance { key, file, heads, target: show_collision(target) });
                     continue;
@@ -208,6 +214,7 @@ impl SyncPlanner<'_> {
                 self.plan.update.put_file(key, &recorded);
             }
         }
+        self.plan.writes.reserve(advances.len());
         Ok(advances)
     }
 

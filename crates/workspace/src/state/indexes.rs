@@ -6,10 +6,11 @@ use bytes::Bytes;
 use deltastore_client::Result;
 use deltastore_model::Content;
 
+use crate::batches::map_batch;
 use crate::names::LOCKABLE_FILE;
 use crate::paths::split_path;
 use crate::selection::Selection;
-use crate::state::file::FileState;
+use crate::state::file::{Base, FileState};
 use crate::state::records::{FIRST_RESERVED_BYTE, FileRecord, is_file_key, list_selected_ranges};
 use crate::state::setting::Setting;
 use crate::state::table::get_prefix_range;
@@ -28,7 +29,8 @@ const SUFFIX_PREFIX: &[u8] = &[FIRST_RESERVED_BYTE, b's'];
 pub const INDEXED_BYTES_MIN: u64 = 256 << 10;
 const HASH_PREFIX_BYTES: usize = 8;
 
-const TRACKED_FILE_COUNT: Setting<usize> = Setting::new("\0tracked_file_count");
+pub const ENTRY_VALUE: Bytes = Bytes::from_static(&[1]);
+pub const TRACKED_FILE_COUNT: Setting<usize> = Setting::new("\0tracked_file_count");
 
 fn get_content_prefix(content: Content) -> Vec<u8> {
     [CONTENT_PREFIX, &content.size.to_be_bytes(), &content.hash.0[..HASH_PREFIX_BYTES]].concat()
@@ -37,9 +39,14 @@ fn get_content_prefix(content: Content) -> Vec<u8> {
 /// Returns whether `record` is tracked, and the keys of its entries.
 fn list_entries(record: Option<FileRecord>) -> Result<(bool, Vec<Bytes>)> {
     let Some(record) = record else { return Ok(Default::default()) };
-    let ((summary, base), key) = (record.get_base()?, record.get_key());
+    let (summary, base) = record.get_base()?;
+    Ok((summary.is_tracked, list_entry_keys(record.get_key(), summary.is_marked, base)))
+}
+
+/// Returns the keys of the entries of the file `key`.
+pub fn list_entry_keys(key: &str, is_marked: bool, base: Option<Base>) -> Vec<Bytes> {
     let mut prefixes = Vec::new();
-    prefixes.extend(summary.is_marked.then(|| MARKED_PREFIX.to_vec()));
+    prefixes.extend(is_marked.then(|| MARKED_PREFIX.to_vec()));
     prefixes.extend((split_path(key).1 == LOCKABLE_FILE).then(|| LOCKABLE_PREFIX.to_vec()));
     if let Some(base) = base
         && let Some(value) = base.value.filter(|value| value.content.size >= INDEXED_BYTES_MIN)
@@ -48,23 +55,26 @@ fn list_entries(record: Option<FileRecord>) -> Result<(bool, Vec<Bytes>)> {
         prefixes.push([SUFFIX_PREFIX, &base.storage_key.get_suffix()].concat());
     }
     let create_key = |prefix: Vec<u8>| [&prefix, key.as_bytes()].concat().into();
-    Ok((summary.is_tracked, prefixes.into_iter().map(create_key).collect()))
+    prefixes.into_iter().map(create_key).collect()
 }
 
 impl State {
     /// Adds to `update` the changes to the indexes that its files cause.
     pub(super) fn update_indexes(&self, update: &mut Update) -> Result<()> {
         let (mut changes, mut count_change) = (Vec::new(), 0);
-        for (key, value) in update.0.iter().filter(|(key, _)| is_file_key(key)) {
+        let list_both = |(key, value): (&Bytes, &Bytes)| -> Result<_> {
             let new = (!value.is_empty()).then(|| (key.clone(), value.clone()));
             let [old, new] = [self.read_record(key)?, new]
                 .map(|record| list_entries(record.map(|record| self.wrap_record(record))));
-            let ((was_tracked, old), (is_tracked, new)) = (old?, new?);
+            Ok((old?, new?))
+        };
+        for entries in map_batch(update.0.iter().filter(|(key, _)| is_file_key(key)), list_both) {
+            let ((was_tracked, old), (is_tracked, new)) = entries?;
             count_change += isize::from(is_tracked) - isize::from(was_tracked);
             let removed = old.iter().filter(|entry| !new.contains(entry));
             changes.extend(removed.map(|entry| (entry.clone(), Bytes::new())));
             let added = new.into_iter().filter(|entry| !old.contains(entry));
-            changes.extend(added.map(|entry| (entry, Bytes::from_static(&[1]))));
+            changes.extend(added.map(|entry| (entry, ENTRY_VALUE)));
         }
         update.0.extend(changes);
         self.change_setting(update, TRACKED_FILE_COUNT, |count| {
@@ -133,7 +143,7 @@ mod tests {
     use deltastore_model::{ContentHash, StorageKey};
 
     use super::*;
-    use crate::state::file::{Base, FileValue};
+    use crate::state::file::FileValue;
     use crate::state::table::storage::DiskStateFile;
 
     fn create_file(index: u64) -> FileState {

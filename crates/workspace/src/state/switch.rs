@@ -7,13 +7,16 @@ use deltastore_client::Result;
 use deltastore_model::fold_path;
 use rayon::prelude::*;
 
+use crate::batches::drop_batch;
 use crate::prefix::Prefix;
 use crate::selection::Selection;
 use crate::state::checkpoint::{Checkpoint, Deviation};
 use crate::state::file::{Base, FileState, FileValue};
+use crate::state::indexes::{ENTRY_VALUE, TRACKED_FILE_COUNT, list_entry_keys};
 use crate::state::numbering::Numbering;
 use crate::state::records::FileRecord;
 use crate::state::sentinels::Sentinel;
+use crate::state::table::Table;
 use crate::state::{State, Update, encode_file, setting};
 
 const CHUNK_FILE_COUNT: usize = 2048;
@@ -91,24 +94,33 @@ impl State {
         checkpoint: Checkpoint,
         sentinel: Option<Sentinel>,
     ) -> Result<()> {
-        let records = self.join_files(files, |key, record, file| {
+        let described = self.join_files(files, |key, record, file| {
             let Some(file) = file else { return Ok(None) };
             let summary = record.map(FileRecord::get_summary).transpose()?.filter(|s| s.is_tracked);
             // The sync gives a file its new spelling.
             let path = summary.map_or(&*file.path, |summary| summary.path);
             let stat = summary.and_then(|summary| summary.stat);
             let state = FileState { stat, base: file.base, ..FileState::create_untracked(path) };
-            let value = state.base.map(|_| encode_file(&state)).unwrap_or_default();
-            let record = (Bytes::copy_from_slice(key.as_bytes()), Bytes::from(value));
-            Ok(Some((record, (file.needs_sync || path != file.path).then(|| key.to_owned()))))
+            let entries = list_entry_keys(key, state.is_marked(), state.base);
+            let entries = entries.into_iter().filter(|_| state.base.is_some());
+            let mut others = Update::default();
+            entries.for_each(|entry| others.put_value(&entry, ENTRY_VALUE));
+            if file.needs_sync || path != file.path {
+                others.put_deviation(key, Some(&Deviation::Moved));
+            }
+            let record = state
+                .base
+                .map(|_| (Bytes::copy_from_slice(key.as_bytes()), encode_file(&state).into()));
+            Ok(Some((record, others)))
         })?;
-        let (records, moved_keys): (Vec<_>, Vec<_>) = records.unzip();
-        // Collecting sorted records builds the map in linear time.
-        let mut update = Update(records.into_iter().collect());
-        moved_keys
-            .iter()
-            .flatten()
-            .for_each(|key| update.put_deviation(key, Some(&Deviation::Moved)));
+        // The records of the files go to the new pages as they are, without the cost of an `Update`.
+        let (mut records, mut update) = (Vec::with_capacity(files.len()), Update::default());
+        for (record, others) in described {
+            records.extend(record);
+            update.0.extend(others.0);
+        }
+        let tracked_count = files.iter().filter(|file| file.get_value().is_some()).count();
+        update.put_setting(TRACKED_FILE_COUNT, &tracked_count);
         for key in KEPT_SETTINGS.map(str::as_bytes) {
             self.table
                 .find_resident_value(key)
@@ -142,7 +154,9 @@ impl State {
         let position = checkpoint.position.clone();
         update.put_setting(setting::NUMBERING, &Numbering { position, ..Numbering::default() });
         update.put_setting(setting::CHECKPOINT, &checkpoint);
-        *self = Self::create(self.file.clone(), false, update)?;
+        let table = Table::create_sorted(self.file.clone(), &records, update.0);
+        self.table = table.map_err(|error| self.describe_error(error))?;
+        drop_batch(records);
         Ok(())
     }
 }
@@ -152,7 +166,45 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+    use crate::names::LOCKABLE_FILE;
     use crate::state::table::storage::DiskStateFile;
+
+    #[test]
+    fn a_replaced_branch_has_the_records_and_indexes_of_an_update() {
+        let directory = tempfile::tempdir().unwrap();
+        let create_state = |name, update| {
+            State::create(
+                Arc::new(DiskStateFile(directory.path().join(name).join("state"))),
+                false,
+                update,
+            )
+        };
+        let (mut files, mut update) = (Vec::new(), Update::default());
+        for index in 0..3000_u64 {
+            let key = format!("{index:04}/{}", if index % 7 == 0 { LOCKABLE_FILE } else { "a" });
+            let value = FileValue::new(Default::default(), 200 * index, &Default::default());
+            let base = Base { value: (index % 5 > 0).then_some(value), ..Base::default() };
+            let base = (index % 11 > 0).then_some(base);
+            update.put_file(&key, &FileState { base, ..FileState::create_untracked(&key) });
+            files.push(BranchFile { path: key.clone(), key, base, needs_sync: false });
+        }
+        ["updated", "replaced"]
+            .iter()
+            .for_each(|n| std::fs::create_dir(directory.path().join(n)).unwrap());
+        let updated = create_state("updated", update).unwrap();
+        let mut replaced = create_state("replaced", Update::default()).unwrap();
+        let prefix = Prefix::parse("game").unwrap();
+        let checkpoint =
+            Checkpoint { cursor: None, position: None, scope: Selection::select_all() };
+        replaced.replace_branch([&prefix; 2], &files, checkpoint, None).unwrap();
+        let [expected, actual] =
+            [updated, State::open(replaced.file, false).unwrap()].map(|state| {
+                let records =
+                    state.read_range(Bytes::from_static(b"\x01")..Bytes::from_static(b"\xff"));
+                (Vec::from_iter(records.map(Result::unwrap)), state.count_tracked_files().unwrap())
+            });
+        assert!(actual == expected && actual.0.len() > files.len());
+    }
 
     #[test]
     fn a_join_visits_each_key_once_at_any_boundary_of_chunks() {

@@ -83,6 +83,17 @@ impl Table {
         Self { file, is_read_only, format, tree, overlay, log_bytes, has_unsynced_frame }
     }
 
+    /// Replaces `file` atomically with a table that has `records` and `batch`. The first are in key order,
+    /// and between the resident and the other keys of `batch`.
+    pub fn create_sorted(
+        file: Arc<dyn StateFile>,
+        records: &[Record],
+        batch: Batch,
+    ) -> io::Result<Self> {
+        let mut table = Self::create(file, false);
+        table.replace_log(records, batch).map(|()| table)
+    }
+
     pub fn open(file: Arc<dyn StateFile>, is_read_only: bool) -> io::Result<Self> {
         let mut missing_id = None;
         loop {
@@ -130,7 +141,7 @@ impl Table {
             let bytes_max = 2 * resident_bytes + self.file.get_log_bytes_max();
             match self.log_bytes.filter(|log_bytes| log_bytes + batch_bytes <= bytes_max) {
                 Some(log_bytes) => self.append_batch(log_bytes, &batch, durability)?,
-                None => return self.replace_log(batch),
+                None => return self.replace_log(&[], batch),
             }
         }
         self.overlay.extend(batch);
@@ -153,8 +164,8 @@ impl Table {
         Ok(())
     }
 
-    /// Returns the tree with `updates`, none of which is resident.
-    fn write_tree(&self, updates: &Batch) -> io::Result<Option<Tree>> {
+    /// Returns the tree with `updates`, none of which is resident. Only a new table has `leading` records.
+    fn write_tree(&self, leading: &[Record], updates: &Batch) -> io::Result<Option<Tree>> {
         let obsolete_bytes_min = OBSOLETE_LOG_COUNT_MIN * self.file.get_log_bytes_max() as u64;
         if let Some(tree @ Tree { file, root, .. }) = &self.tree
             && file.get_length()? <= root.live_bytes + root.live_bytes.max(obsolete_bytes_min)
@@ -164,18 +175,20 @@ impl Table {
         }
         let id = rand::random();
         let records = Cursor::new(self.tree.as_ref(), updates, get_prefix_range(b""));
-        let write = || TreeWriter::new(self.file.create_pages(id)?, id)?.write_tree(records);
+        let write =
+            || TreeWriter::new(self.file.create_pages(id)?, id)?.write_tree(leading, records);
         write().inspect_err(|_| self.file.remove_pages(&|other| other == id))
     }
 
     /// Moves the records of the log and of `batch` to the tree, and starts a new log.
-    fn replace_log(&mut self, mut batch: Batch) -> io::Result<()> {
+    fn replace_log(&mut self, leading: &[Record], mut batch: Batch) -> io::Result<()> {
         for (key, value) in &self.overlay {
             batch.entry(key.clone()).or_insert_with(|| value.clone());
         }
         let (updates, mut resident) = (batch.split_off(FIRST_PAGED_KEY), batch);
         resident.retain(|_, value| !value.is_empty());
-        let written = (!updates.is_empty()).then(|| self.write_tree(&updates)).transpose()?;
+        let has_paged_records = !(leading.is_empty() && updates.is_empty());
+        let written = has_paged_records.then(|| self.write_tree(leading, &updates)).transpose()?;
         let root = written.as_ref().unwrap_or(&self.tree).as_ref().map(|tree| tree.root);
         let value = root.map(|root| postcard::to_stdvec(&root).map(Bytes::from));
         let value = value.transpose().map_err(io::Error::other)?;

@@ -1,9 +1,8 @@
 //! Finding working files by their folded paths.
 
-use std::collections::{HashMap, HashSet};
-
 use deltastore_client::{Error, Result};
 use deltastore_model::fold_path;
+use foldhash::{HashMap, HashSet};
 
 use crate::names::{DIRECTORY_MARKER, STATE_DIRECTORY, check_name, is_reserved};
 use crate::paths::{join_path, split_path};

@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use deltastore_client::{LocalBase, VersionReference};
 use deltastore_model::Content;
 
+use crate::batches::map_batch;
 use crate::commands::save::bases::get_regular_content;
 use crate::plan::Write;
 use crate::similarity::get_file_type;
@@ -55,15 +56,16 @@ fn group_additions<'a>(
     workspace: &Workspace,
     writes: &'a [Write],
 ) -> HashMap<KeySuffix, Vec<Addition<'a>>> {
+    let prefix = &workspace.prefix;
     let find_addition = |(write_index, write): (usize, &'a Write)| {
         let is_addition = write.local.is_none() && write.renamed_from.is_none();
         let size = get_regular_content(write.value).filter(|_| is_addition)?.size;
-        let version = write.find_version(&workspace.prefix).ok()??;
+        let version = write.find_version(prefix).ok()??;
         let addition = Addition { write_index, key: &write.key, version };
         (size >= DEFERRED_BYTES_MIN || addition.is_derived()).then_some(addition)
     };
     let mut groups = HashMap::<_, Vec<_>>::new();
-    for addition in writes.iter().enumerate().filter_map(find_addition) {
+    for addition in map_batch(writes.iter().enumerate(), find_addition).into_iter().flatten() {
         groups.entry(addition.version.storage_key.get_suffix()).or_default().push(addition);
     }
     groups.retain(|_, additions| additions.iter().any(Addition::is_derived));

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use deltastore_client::Result;
 use deltastore_model::Content;
 
+use crate::batches::map_batch;
 use crate::commands::executor::writer::WriteResult;
 use crate::plan::{Write, WriteSource};
 use crate::remote::depot::Depot;
@@ -39,13 +40,14 @@ pub fn record_replacements(
     let removals = writes.iter().zip(0..).filter(|(write, _)| write.value.is_none());
     let removed_ids: HashMap<_, _> =
         removals.filter_map(|(write, index)| Some((write.file.get_base_id()?, index))).collect();
-    for (index, write) in writes.iter().enumerate() {
+    let records = map_batch(writes, |write| state.get_replacement(&write.key, &write.file));
+    for ((index, write), previous) in writes.iter().enumerate().zip(records) {
         let content = get_content(write.value);
         // After an unsaved removal, the user knows that the file is gone.
         if content.is_none() && write.target.base == write.file.base {
             continue;
         }
-        let previous = state.get_replacement(&write.key, &write.file)?;
+        let previous = previous?;
         // An editor holds the file that was at this path, or else the one that moves here.
         // A rename whose old path becomes a directory is linked only by its source.
         let find_source = || removed_ids.get(&write.target.source.as_ref()?.id).copied();
@@ -54,6 +56,9 @@ pub fn record_replacements(
             .or_else(find_source)
             .filter(|_| write.local.is_none())
             .map(|old| &writes[old]);
+        if write.local.is_none() && moved.is_none() && previous.versions.is_empty() {
+            continue;
+        }
         let old = moved.unwrap_or(write);
         let mut record = state.get_replacement(&old.key, &old.file)?;
         // `resolve --into` removes the file at the new path by a plan of its own.

@@ -8,6 +8,7 @@ use deltastore_client::{Download, Error, FileStat, LocalBase, Result, VersionRef
 use deltastore_model::VersionId;
 use deltastore_model::api::BATCH_CONTENT_BYTES_MAX;
 
+use crate::batches::map_batch;
 use crate::commands::executor::cached_ancestors::find_cached_ancestors;
 use crate::commands::executor::local_bases::{DownloadBase, find_download_bases};
 use crate::names::STATE_DIRECTORY;
@@ -73,8 +74,13 @@ impl Writer<'_> {
         self.directory.join(shard.to_string()).join(name)
     }
 
-    /// Performs the write `index`, or queues its installation.
-    fn start_write(&mut self, index: usize, value: FileValue) -> WriteResult {
+    /// Performs the write `index`, or queues its installation. `version` is its `Write::find_version`.
+    fn start_write(
+        &mut self,
+        index: usize,
+        value: FileValue,
+        version: Result<Option<VersionReference>>,
+    ) -> WriteResult {
         let (workspace, write) = (self.workspace, &self.writes[index]);
         let (files, old) = (&workspace.files, write.renamed_from.map(|old| &self.writes[old]));
         let location = match &write.local {
@@ -107,7 +113,7 @@ impl Writer<'_> {
                         write.target.path
                     ))
                 };
-                let version = write.find_version(&workspace.prefix)?.ok_or_else(message)?;
+                let version = version?.ok_or_else(message)?;
                 let output = self.choose_output_path(index, &version);
                 let base = self.cached_ancestors.remove(&index);
                 let base = base.or_else(|| find_local_base(workspace, write));
@@ -267,7 +273,6 @@ pub async fn perform_writes(
     };
     remove_files(files, writes, (0..writes.len()).filter(is_removal).collect(), &mut results);
     let locator = Locator::new(files);
-    let (installations, downloads, used_ids) = Default::default();
     let mut writer = Writer {
         workspace,
         writes,
@@ -276,13 +281,15 @@ pub async fn perform_writes(
         shard_count,
         download_bases: find_download_bases(workspace, writes),
         cached_ancestors,
-        installations,
-        downloads,
-        used_ids,
+        installations: Vec::with_capacity(writes.len()),
+        downloads: Vec::with_capacity(writes.len()),
+        used_ids: HashSet::with_capacity(writes.len()),
     };
-    for (index, write) in writes.iter().enumerate() {
+    let prefix = &workspace.prefix;
+    let versions = map_batch(writes, |write| write.find_version(prefix));
+    for ((index, write), version) in writes.iter().enumerate().zip(versions) {
         if let Some(value) = write.value.filter(|_| results[index].is_ok()) {
-            results[index] = writer.start_write(index, value);
+            results[index] = writer.start_write(index, value, version);
         }
     }
     writer.install_files(depot, sync, &mut results).await;

@@ -153,12 +153,14 @@ impl TreeWriter {
         Ok(Self { file, file_id, buffer: Vec::new(), buffer_offset, live_bytes: 0 })
     }
 
-    /// Writes a tree of `records`, which are in key order. It is `None` if there are none.
+    /// Writes a tree of `leading` and then `records`, which are in key order. It is `None` if there are none.
     pub fn write_tree(
         mut self,
+        leading: &[Record],
         records: impl Iterator<Item = io::Result<Record>>,
     ) -> io::Result<Option<Tree>> {
-        let (mut leaves, mut pending, mut pending_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut leaves, mut pending, mut pending_bytes) =
+            (self.write_pages(leading)?, Vec::new(), 0);
         for record in records {
             let (key, value) = record?;
             pending_bytes += measure_record(&key, &value);
