@@ -228,6 +228,9 @@ fn two_renames_of_one_file_are_a_conflict_until_one_is_removed_or_both_are_kept(
         for report in reports {
             assert_eq!(report["conflicts"][0]["new_paths"], serde_json::json!(["x", "y"]));
         }
+        let head = ann.run_json(&["status"], 0)["conflicts"][0]["heads"][0]["id"].clone();
+        let refusal = ann.run_text(&["resolve", "old", "--take", head.as_str().unwrap()], 3);
+        assert!(refusal.contains("deltastore resolve old"), "{refusal}");
         if keeps_both {
             ann.run_json(&["resolve", "old"], 0);
         } else {

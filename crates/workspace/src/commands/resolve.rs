@@ -119,13 +119,21 @@ async fn resolve_path(
     )?;
     let mut entries = plan_kept_renames(&workspace.state, &selection)?;
     let is_choice = options.take.is_some() || destination.is_some();
+    let has_several_names = !entries.is_empty();
     entries.retain(|entry| !is_choice && !shown.contains_key(&fold_path(&entry.path)));
     if shown.is_empty() && entries.is_empty() {
         report.conflicts = show_conflicts(workspace, depot, key).await?;
         if report.conflicts.is_empty() && !is_resolved(workspace, depot, key, options).await? {
-            return Err(Error::Workspace(format!(
-                "path={key:?} has no conflicting heads to resolve"
-            )));
+            return Err(match has_several_names {
+                true => Error::NeedsDecision(format!(
+                    "path={key:?} was renamed to several paths, and all its heads are deletions; \
+                     keep all those files with `deltastore resolve {}`, or `rm` the others and save",
+                    crate::paths::quote_argument(key)
+                )),
+                false => {
+                    Error::Workspace(format!("path={key:?} has no conflicting heads to resolve"))
+                }
+            });
         }
         return Ok(());
     }
