@@ -156,6 +156,30 @@ fn the_check_for_stale_edits_downloads_only_deltas() {
 }
 
 #[test]
+fn the_check_for_stale_edits_outlasts_the_evictions_that_its_downloads_cause() {
+    let (_cluster, ann, bob) = start_pair(&[]);
+    let run_with_small_cache = |arguments: &[&str]| {
+        let mut command = bob.create_command(arguments);
+        command.env("DELTASTORE_CACHE_BYTES", (4 << 20).to_string()).output().unwrap()
+    };
+    let edit_content = |mut content: Vec<u8>, index: usize| {
+        content[100_000 * index..][..1000].copy_from_slice(&create_content(index as u64, 1000));
+        content
+    };
+    let mut versions = vec![create_content(100, 1 << 20)];
+    for index in 0..6 {
+        ann.save_file("a", &versions[index], 0);
+        assert!(run_with_small_cache(&["sync"]).status.success());
+        versions.push(edit_content(versions[index].clone(), index));
+    }
+    for (loaded_index, expected_status) in [(0, 3), (3, 3), (5, 0)] {
+        bob.write_file("a", edit_content(versions[loaded_index].clone(), 9));
+        let output = run_with_small_cache(&["save", "-m", "edit"]);
+        assert_eq!(output.status.code(), Some(expected_status), "{loaded_index} {output:?}");
+    }
+}
+
+#[test]
 fn a_cache_inside_a_workspace_is_never_saved_and_removes_no_other_directory() {
     let (_cluster, ann, mut bob) = start_pair(&[("contents/2024/a", "kept")]);
     bob.cache_directory = bob.root.clone();

@@ -159,6 +159,10 @@ async fn find_named_version(
     Ok((current_content != Some(value.content)).then_some((path, base)))
 }
 
+fn get_download_path(directory: &Path, version_index: usize) -> PathBuf {
+    directory.join(version_index.to_string())
+}
+
 /// Returns a file with the content of each of `versions`: the unchecked one in `paths`, or else a download in
 /// `directory`. A version that the cluster will never serve has none, and gives no evidence.
 async fn download_missing_versions(
@@ -180,14 +184,14 @@ async fn download_missing_versions(
             let base = others.find_map(|(version, path)| {
                 Some(LocalBase { file: path.clone()?, version: version.clone() })
             });
-            Download { output: directory.join(index.to_string()), version, base }
+            Download { output: get_download_path(directory, index), version, base }
         };
         let downloads = indexes.iter().map(create_download).collect();
         let results = depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await;
         for (index, result) in indexes.into_iter().zip(results) {
             paths[index] = match result {
                 Err(error) if error.get_code().is_some() && !error.is_transient() => None,
-                result => result.map(|()| Some(directory.join(index.to_string())))?,
+                result => result.map(|()| Some(get_download_path(directory, index)))?,
             };
         }
     }
@@ -285,22 +289,19 @@ fn choose_older_version(
     (1..older.len()).try_fold(0, find_closest).map(Some)
 }
 
-/// Returns the file that a cache has for `version`, unless it is among `damaged_paths`.
 fn find_cached_file(
     workspace: &Workspace,
     depot: &Depot<'_>,
     version: &VersionReference,
-    damaged_paths: &[PathBuf],
 ) -> Option<PathBuf> {
     let cached = depot.cluster.find_cached_base(version).map(|base| base.file);
-    let path = cached.or_else(|| workspace.cache.find_written_file(version.content));
-    path.filter(|path| !damaged_paths.contains(path))
+    cached.or_else(|| workspace.cache.find_written_file(version.content))
 }
 
 /// Returns the paths of those of `files` that do not have their contents.
-fn list_damaged_paths(files: Vec<(PathBuf, Content)>) -> Vec<PathBuf> {
-    let damaged = files.into_par_iter().filter(|(path, content)| !has_content(path, *content));
-    damaged.map(|(path, _)| path).collect()
+fn list_damaged_paths(files: &[(PathBuf, Content)]) -> Vec<PathBuf> {
+    let damaged = files.par_iter().filter(|(path, content)| !has_content(path, *content));
+    damaged.map(|(path, _)| path.clone()).collect()
 }
 
 /// Returns the version of `record` that `local` was most likely written from, if it is a stale edit.
@@ -369,11 +370,17 @@ async fn find_loaded_version(
     let has_saved_edits = record.saved_edit_count > 0 && merge.is_none() && current.len() == 2;
     let (versions, edited) =
         ([versions, current].concat(), workspace.files.get_path(&local.location));
-    // The cached files are hashed during the comparison, which is repeated without the damaged ones.
+    // The cached files are hashed during the comparison, which is repeated without the damaged ones. Any
+    // download may also evict one.
     let mut damaged_paths = Vec::new();
     loop {
-        let find_file = |version| find_cached_file(workspace, depot, version, &damaged_paths);
-        let cached = Vec::from_iter(versions.iter().map(find_file));
+        let find_file = |(index, version)| {
+            let downloaded =
+                Some(get_download_path(directory.path(), index)).filter(|p| p.exists());
+            let path = downloaded.or_else(|| find_cached_file(workspace, depot, version));
+            path.filter(|path| !damaged_paths.contains(path))
+        };
+        let cached = Vec::from_iter(versions.iter().enumerate().map(find_file));
         let unchecked = cached.iter().zip(&versions);
         let unchecked =
             Vec::from_iter(unchecked.filter_map(|(path, v)| Some((path.clone()?, v.content))));
@@ -398,8 +405,12 @@ async fn find_loaded_version(
             is_unread,
             size,
         };
-        let compare = move || {
-            rayon::join(|| files.find_loaded_version(&directory), || list_damaged_paths(unchecked))
+        let compare = move || match rayon::join(
+            || files.find_loaded_version(&directory),
+            || list_damaged_paths(&unchecked),
+        ) {
+            (Err(error), _) => (Err(error), list_damaged_paths(&unchecked)),
+            results => results,
         };
         let (result, damaged) = run_blocking(compare).await;
         if damaged.is_empty() {
