@@ -553,6 +553,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A saved rename ended the check for stale edits](bugs/workspace/stale-check-after-saved-rename.md)
 - [The stale check failed on Windows when it downloaded a version twice](bugs/workspace/stale-check-downloads-over-open-file.md)
 - [The check for stale edits ended although no editor had written](bugs/workspace/stale-check-ends-without-edit.md)
+- [The check for stale edits evicted a version that it was about to read](bugs/workspace/stale-check-evicts-its-input.md)
 - [The check for stale edits guessed a parent, and ended too early](bugs/workspace/stale-check-guessed-parent.md)
 - [The check for stale edits did not run](bugs/workspace/stale-check-not-run.md)
 - [The check for stale edits missed a repeated line](bugs/workspace/stale-check-repeated-lines.md)
