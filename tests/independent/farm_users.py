@@ -3,6 +3,7 @@
 import errno
 import os
 import random
+import re
 import shutil
 import socket
 import subprocess
@@ -15,11 +16,14 @@ from pathlib import Path
 from commands import Commands
 from history import PROXY_SUFFIX, SMALL_DEPOT
 from load import Load
+from local_cluster import wait_until
 from project_model import Tree, hash_files, summarize_tree
 from project_users import Developer, StepAborted, read_directory, repeat_command, repeat_request
+from purges import RECONNECTION_S, scan_directories
 from recorder import Json, Node, build_target, hash_content
 
 SWEEP_INTERVAL_S = 5
+SWEEP_TIMEOUT_S = 60
 # The errors of a read while the mount's process dies.
 KILLED_MOUNT_ERRORS = {errno.ENOTCONN, errno.ECONNABORTED}
 
@@ -62,6 +66,24 @@ class Proxy:
         time.sleep(2)
         fault = {"kind": "proxy_outage", "nodes": [self.node.name], "start": start}
         self.commands.recorder.write_event(fault | {"end": time.time()})
+
+    def get_sweep_time(self) -> float:
+        metrics = self.commands.recorder.send_request(self.node, "GET", "/metrics").body
+        match = re.search(rb"^deltastore_proxy_sweep_time_seconds (\S+)", metrics, re.MULTILINE)
+        return float(match[1]) if match else 0
+
+    def wait_for_sweep(self, start: float) -> bool:
+        return wait_until(lambda: self.get_sweep_time() > start, SWEEP_TIMEOUT_S)
+
+    def scan_cache(self) -> None:
+        """Stops the proxy after a sweep that began after this call, and records its markers."""
+        recorder, start = self.commands.recorder, time.time()
+        for _ in range(2):
+            if not self.wait_for_sweep(time.time()):
+                recorder.write_event({"kind": "run_failure", "text": f"{self.node} does not sweep"})
+        self.stop_process()
+        # A node that was cut off may learn of a purge later.
+        scan_directories(recorder, [self.directory], purged_before=start - RECONNECTION_S)
 
     def connect_commands(self, commands: Commands) -> Commands:
         return commands.override_environment(DELTASTORE_URL=self.node.url)

@@ -52,6 +52,7 @@ def run_projects(commands: Commands, directory: Path, key_directory: Path | None
     try:
         time.sleep(1)
         load.run_loops(loops)
+        proxy.scan_cache()
     finally:
         proxy.stop_process()
 

@@ -77,14 +77,16 @@ class PurgeLoad:
             time.sleep(0.5)
 
 
-def scan_directories(recorder: Recorder, directories: list[Path]) -> None:
+def scan_directories(recorder: Recorder, directories: list[Path], **fields: float) -> None:
     """Records the markers in the files of a node that reports that it has erased every purge."""
     suffix_length = MARKER_BYTES - len(MARKER_PREFIX)
     pattern = re.compile(re.escape(MARKER_PREFIX) + b".{%d}" % suffix_length, re.DOTALL)
     for directory in directories:
         for file in filter(Path.is_file, directory.rglob("*")):
             if markers := [marker.hex() for marker in pattern.findall(file.read_bytes())]:
-                recorder.write_event({"kind": "scan", "file": str(file), "markers": markers})
+                recorder.write_event(
+                    {"kind": "scan", "file": str(file), "markers": markers, **fields}
+                )
 
 
 def was_disconnected(history: History, purge: Json, read: Json) -> bool:
@@ -117,7 +119,8 @@ def check_purges(history: History) -> Violations:
     for event in history.get_events("purge"):
         if 400 <= event["status"] < 500:
             yield f"a valid purge was refused: {describe_event(event)}"
-    markers = {purge["marker"] for purge in history.purges.values()}
+    purge_ends = {purge["marker"]: purge["end"] for purge in history.purges.values()}
     for scan in history.get_events("scan"):
-        for marker in markers.intersection(scan["markers"]):
-            yield f"{scan['file']} still has the purged marker {marker}"
+        for marker in purge_ends.keys() & scan["markers"]:
+            if purge_ends[marker] < scan.get("purged_before", float("inf")):
+                yield f"{scan['file']} still has the purged marker {marker}"

@@ -233,6 +233,7 @@ def create_feature_record() -> dict[str, Json]:
         "disconnected": {"kind": "disconnected", "nodes": ["b1"], "start": 105, "end": 115},
         "disconnected read": create_reply("read", "b", 112, 200, hashes=HASHES),
         "scan": {"kind": "scan", "file": "segment", "markers": ["other"]},
+        "proxy scan": {"kind": "scan", "file": "cache", "markers": ["m"], "purged_before": 110},
     }
 
 
@@ -271,6 +272,7 @@ FEATURE_CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
     (check_purges, "disconnected read", {"start": 126}),
     (check_purges, "purge", {"status": 404}),
     (check_purges, "purge", {"unconfirmed": []}),
+    (check_purges, "proxy scan", {"purged_before": 112}),
     (check_purges, "scan", {"markers": ["m"]}),
     (check_restores, "restored x1", {"message": "other"}),
     (check_restores, "restored log x a", {"ids": ["x2", "x1"]}),
