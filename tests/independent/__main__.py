@@ -53,7 +53,6 @@ from purges import PurgeLoad, scan_directories
 from recorder import Json, Recorder
 from workspace_users import create_loops
 
-LARGE_SAVE_PAUSE_S = 5
 ENCODED_SAVE_PAUSE_S = 9
 COUNTED_FIELDS = {
     "fault": "name",
@@ -95,6 +94,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--nodes-per-site", type=int, default=4)
     load.add_argument("--thread-count", type=int, default=24)
     load.add_argument("--pause-s", type=float, default=0.25, help="mean time between operations")
+    load.add_argument("--large-pause-s", type=float, default=5, help="the same for large saves")
     audit.add_argument("--timeout-s", type=float, default=180, help="timeout for convergence")
     audit.add_argument(
         "--backup-start", type=float, help="for a restored cluster: when its backup began"
@@ -153,7 +153,7 @@ def main() -> int:
     recorder = Recorder(arguments.cluster, arguments.ca_file, arguments.site, arguments.output)
     if arguments.command == "load":
         load = Load(recorder, arguments.duration_s)
-        loops: list[Loop] = [(LargeSaves(load).save_file, LARGE_SAVE_PAUSE_S)] * 2
+        loops: list[Loop] = [(LargeSaves(load).save_file, arguments.large_pause_s)] * 2
         loops.append((EncodedSaves(load).save_file, ENCODED_SAVE_PAUSE_S))
         numbers = NumbersLoad(load)
         loops += [(numbers.read_position, 0.2), (LocksLoad(load).edit_locked_files, 0.4)] * 2

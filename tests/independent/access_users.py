@@ -54,7 +54,9 @@ class AccessRound:
 
     def create_branch(self, source: str, destination: str) -> None:
         body = {"source": f"{self.prefix}/{source}", "destination": f"{self.prefix}/{destination}"}
-        self.send_request("POST", "/v1/branches", body)
+        # A branch of a directory with a denied file needs every site, so no fault promises it.
+        kind = "denied_branch" if self.hidden else "project_request"
+        repeat_request(self.load, self.site, kind, "POST", "/v1/branches", body)
         self.number = read_number(self.load, self.site)
         target = build_target("tree", prefix=f"{self.prefix}/", number=self.number)
         files = self.send_request("GET", target, {})["files"]

@@ -50,6 +50,8 @@ class FaultRun:
         self.clients: dict[str, subprocess.Popen[bytes]] = {}
         # The nodes that have yet to report the end of their site's disk fault.
         self.repairing_nodes: list[str] = []
+        # For each corrupted node: the time of the corruption, and the ends of later scrubs.
+        self.scrub_times: dict[str, list[float]] = {}
 
     def start_client(self, command: str, site: str, *arguments: object) -> None:
         name, cluster = f"{site}-{command}", self.cluster
@@ -80,9 +82,17 @@ class FaultRun:
             statuses = list(map(self.cluster.get_status, pending))
             raise RunFailed(f"{predicate.__name__} is false for {pending}: {statuses}")
 
+    def has_recovered(self, node: str) -> bool:
+        """Corruption ends only with a scrub that began after it, which the second one did."""
+        status = self.cluster.get_status(node)
+        if times := self.scrub_times.get(node):
+            end = status.get("last_scrub_time")
+            if end and (end_time := datetime.fromisoformat(end).timestamp()) > times[-1]:
+                times.append(end_time)
+        return is_repaired(status) and (not times or len(times) > 2)
+
     def poll_repair(self) -> bool:
-        get_status = self.cluster.get_status
-        self.repairing_nodes = [n for n in self.repairing_nodes if not is_repaired(get_status(n))]
+        self.repairing_nodes = [n for n in self.repairing_nodes if not self.has_recovered(n)]
         return not self.repairing_nodes
 
     def hold_fault(self, name: str, failed_nodes: list[str], isolated_site: str = "") -> None:
@@ -128,7 +138,7 @@ class FaultRun:
             self.write_event({"kind": kind, "nodes": [node], "start": start, "end": time.time()})
 
     def corrupt_node(self, node: str) -> None:
-        """Flips a bit in five files of a running node, and waits for a scrub that began later."""
+        """Flips a bit in five files of a running node."""
         files = list((self.cluster.get_node_directory(node) / "data").rglob("*"))
         for file in self.random.sample(files, len(files))[:5]:
             try:
@@ -141,14 +151,7 @@ class FaultRun:
                 print(f"  flipped a bit at offset {offset} of {file.name}", flush=True)
             except (FileNotFoundError, IsADirectoryError):
                 continue
-        for _ in range(2):
-            start = time.time()
-
-            def has_scrubbed(status: Json, start: float = start) -> bool:
-                end = status.get("last_scrub_time")
-                return end is not None and datetime.fromisoformat(end).timestamp() > start
-
-            self.wait_for_nodes([node], has_scrubbed)
+        self.scrub_times[node] = [time.time()]
 
     def roll_back_node(self, node: str) -> None:
         data, image = self.cluster.get_node_directory(node) / "data", self.directory / "image"
@@ -202,7 +205,7 @@ class FaultRun:
         for site in SITES:
             options = ["--binary", self.cluster.binary, "--duration-s", "inf"]
             keys = ["--proxy-keys", self.cluster.get_node_directory(f"{site}1")]
-            self.start_client("load", site, *options, "--thread-count", 4)
+            self.start_client("load", site, *options, "--thread-count", 4, "--large-pause-s", 15)
             options += ["--directory", self.directory / f"{site}-clients"]
             self.start_client("workspaces", site, *options, *self.samples)
             self.start_client("projects", site, *options, *keys)
@@ -224,6 +227,8 @@ class FaultRun:
     def erase_at_every_site(self, erases_site: bool) -> None:
         """Erases one node of each site at once, and with `erases_site` all nodes of one site."""
         cluster = self.cluster
+        if not wait_until(self.poll_repair, RECOVERY_TIMEOUT_S):
+            raise RunFailed(f"the nodes {self.repairing_nodes} did not end their repair")
         self.wait_for_nodes(cluster.names, is_erased)
         start = time.time()
 

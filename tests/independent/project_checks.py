@@ -54,8 +54,8 @@ def check_project_trees(history: History) -> Violations:
 
 def check_project_commands(history: History) -> Violations:
     """No command or request of a project meets a conflict or a refusal, or fails for good."""
-    for event in history.get_events("project_command") + history.get_events("project_request"):
-        if event["is_final"]:
+    for event in history.replies:
+        if event.get("is_final"):
             yield f"a step failed: {describe_event(event)} {str(event.get('report'))[:400]}"
 
 

@@ -59,10 +59,11 @@ class PurgeLoad:
 
     def purge_version(self, path: str, version_id: str, marker: str | None) -> None:
         """Repeats the purge until it is confirmed, and then reads the version at three nodes."""
-        # This read fills the caches of a node and of a proxy.
-        queries.read_batch(
-            self.recorder, self.load.choose_node(), [{"path": path, "id": version_id}]
-        )
+        # These reads fill the caches of a node and of a proxy.
+        node = self.load.choose_node()
+        content = queries.read_content(self.recorder, node, path, version_id)
+        if content and len(content) < 1 << 20:
+            queries.read_batch(self.recorder, node, [{"path": path, "id": version_id}])
         body = {"path": path, "versions": [version_id], "reason": "independent check"}
         while time.time() < self.load.deadline:
             reply = self.recorder.send_request(self.load.choose_node(), "POST", "/v1/purges", body)
@@ -106,7 +107,8 @@ def check_purges(history: History) -> Violations:
     """A purged content is refused by every connected node and erased; no other is refused."""
     for event in history.replies:
         refused_ids = [i for i, error in event.get("failures", []) if error == "purged"]
-        if event.get("error") == "purged":
+        # `check_access_rules` decides whether a probe may be refused.
+        if event.get("error") == "purged" and event["kind"] != "access_probe":
             refused_ids.append(event.get("id"))
         for version_id in refused_ids:
             if not history.may_be_purged(version_id, event["end"]):

@@ -76,7 +76,9 @@ def sync_heads(workspace: Workspace) -> None:
         # Every site takes the same head, so that concurrent merges have equal contents.
         for conflict in event["report"]["conflicts"]:
             head = min(head["id"] for head in conflict["heads"])
-            if not workspace.store_files("resolve", conflict["path"], "--take", head):
+            # Renames to two paths leave only deletions, of which none can be taken.
+            options = [] if all(head["deleted"] for head in conflict["heads"]) else ["--take", head]
+            if not workspace.store_files("resolve", conflict["path"], *options):
                 return
     elif event["exit_status"] == 0 and event["after"] and random.random() < 0.2:
         name = f"{workspace.depot}/{uuid.uuid4().hex}"
