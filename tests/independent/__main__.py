@@ -102,7 +102,9 @@ def parse_arguments() -> argparse.Namespace:
     audit.add_argument("--tags-only", action="store_true", help="for a site's second client")
     operate.add_argument("arguments", nargs="+", help="after --, such as: node remove a2")
     scan.add_argument("directories", type=Path, nargs="+", help="data directories of nodes")
-    audit.add_argument("records", type=Path, nargs="+", help="load records with tags and tokens")
+    audit.add_argument(
+        "records", type=Path, nargs="+", help="load records, with every site's projects"
+    )
     check.add_argument("records", type=Path, nargs="+")
     return parser.parse_args()
 
@@ -122,6 +124,8 @@ def report_checks(history: History) -> int:
         print(f"{kind}: {dict(sorted(statuses.items()))}")
     for kind, name in COUNTED_FIELDS.items():
         print(f"{kind}: {dict(Counter(event[name] for event in history.get_events(kind)))}")
+    refusal_count = sum(bool(event["report"].get("suspected")) for event in history.commands)
+    print(f"{refusal_count} saves were refused as stale edits, although none was one")
     print(f"{len(history.replies)} replies, {len(history.acknowledged_times)} versions saved")
     violation_count = 0
     for check in ALL_CHECKS:

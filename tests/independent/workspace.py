@@ -119,6 +119,11 @@ class Workspace:
         while time.time() < self.commands.load.deadline:
             event = self.run_command(*arguments, key=arguments[-1])
             is_unknown |= event["exit_status"] in UNKNOWN_STATUSES
+            if event["report"].get("suspected") and "--trust-parents" not in arguments:
+                # Nothing was stored. These users always start from the synced version.
+                arguments = [arguments[0], "--trust-parents", *arguments[1:]]
+                self.update_state(pending=arguments)
+                continue
             if event["exit_status"] in COMPLETE_STATUSES or is_already_resolved(event):
                 self.update_state(pending=None, bases={})
                 return True
