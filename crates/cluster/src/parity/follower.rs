@@ -20,7 +20,6 @@ use super::source::{
 use super::stores::ParityStores;
 use super::upkeep::Upkeep;
 use crate::content::{ContentId, Holder};
-use crate::purged_contents::PurgedContents;
 use crate::rpc::{Outcome, Rpc, View};
 use crate::worker::{Worker, WorkerState};
 
@@ -46,6 +45,8 @@ struct Progress {
     is_compared: bool,
     queue: VecDeque<ContentId>,
     deferred: BTreeSet<ContentId>,
+    /// For each content that was deferred when the source was last drained, a time before its change.
+    change_times: BTreeMap<ContentId, Option<Instant>>,
     slots: BTreeSet<u16>,
     deferred_slots: BTreeSet<u16>,
     /// Where the comparison of a slot continues.
@@ -107,11 +108,22 @@ impl Progress {
         !self.queue.is_empty() || (has_slots && self.deferred_slots.is_empty())
     }
 
-    /// A content whose purge awaits its number stays deferred, and needs no parity.
-    fn is_settled(&self, purged: &PurgedContents) -> bool {
-        !self.has_due_work()
-            && self.deferred.iter().all(|&id| purged.contains(id))
-            && self.deferred_slots.is_empty()
+    /// Returns whether every change up to the last poll is reconciled, or is in `deferred`.
+    fn is_drained(&self) -> bool {
+        !self.has_due_work() && self.deferred_slots.is_empty()
+    }
+
+    /// Returns the time up to which a drained source is covered, if one is known. A content that was not
+    /// deferred at the previous call changed after `drained_time`, the poll of that call.
+    fn update_covered_time(
+        &mut self,
+        (drained_time, poll_time): (Option<Instant>, Instant),
+        needs_parity: impl Fn(ContentId) -> bool,
+    ) -> Option<Instant> {
+        let ids = self.deferred.iter().copied().filter(|&id| needs_parity(id));
+        let add_time = |id| (id, self.change_times.get(&id).copied().unwrap_or(drained_time));
+        self.change_times = ids.map(add_time).collect();
+        self.change_times.values().copied().min().unwrap_or(Some(poll_time))
     }
 }
 
@@ -136,6 +148,9 @@ pub(crate) struct ParityWorker {
     /// The start of the last poll, if every source answered it.
     #[new(default)]
     complete_poll_time: Option<Instant>,
+    /// The last such time after which every source was drained, under `compared_state`.
+    #[new(default)]
+    drained_time: Option<Instant>,
 }
 
 impl ParityWorker {
@@ -313,6 +328,10 @@ impl Worker for ParityWorker {
             let set = self.stores.store.get_set();
             let purged_count =
                 set.disks.iter().map(|disk| disk.parity.get_purged_stripe_count()).sum();
+            if self.compared_state != state {
+                self.drained_time = None;
+                self.sources.values_mut().for_each(|progress| progress.change_times.clear());
+            }
             if (self.compared_state, self.purged_stripe_count) != (state, purged_count) {
                 (self.compared_state, self.purged_stripe_count) = (state, purged_count);
                 self.sources.values_mut().for_each(|progress| progress.is_compared = false);
@@ -324,10 +343,19 @@ impl Worker for ParityWorker {
         self.reconcile_batch(view).await?;
         let state @ (_, _, loss_digest) = self.read_state(&self.rpc.get_view());
         if self.compared_state == Some(state)
-            && self.sources.values().all(|progress| progress.is_settled(&self.stores.purged))
-            && let Some(time) = self.complete_poll_time
+            && self.sources.values().all(Progress::is_drained)
+            && let Some(poll_time) = self.complete_poll_time
         {
-            *self.stores.coverage.lock() = Some((time, loss_digest));
+            let times = (self.drained_time.replace(poll_time), poll_time);
+            // A content whose purge awaits its number stays deferred, and needs no parity.
+            let needs_parity = |id| !self.stores.purged.contains(id);
+            let update =
+                |progress: &mut Progress| progress.update_covered_time(times, needs_parity);
+            if let Some(time) =
+                self.sources.values_mut().map(update).min().unwrap_or(Some(poll_time))
+            {
+                *self.stores.coverage.lock() = Some((time, loss_digest));
+            }
         }
         Ok(if has_work { WorkerState::Busy } else { WorkerState::Idle })
     }
@@ -338,5 +366,35 @@ impl Worker for ParityWorker {
 
     async fn wait_to_retry(&mut self) {
         sleep(RETRY_DELAY).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn coverage_advances_while_other_contents_are_deferred_at_each_poll() {
+        let (start_time, mut progress, mut drained_time) =
+            (Instant::now(), Progress::default(), None);
+        let create_id = |&index: &u8| (StorageKey([index; 8]), ContentHash([0; _]));
+        let polls: [(u64, &[u8]); 7] = [
+            (0, &[1]),
+            (10, &[1, 2]),
+            (20, &[3]),
+            (30, &[3, 4]),
+            (40, &[4]),
+            (50, &[0]),
+            (60, &[]),
+        ];
+        let covered_times_s = polls.map(|(time_s, indexes)| {
+            let poll_time = start_time + Duration::from_secs(time_s);
+            progress.deferred = indexes.iter().map(create_id).collect();
+            let times = (drained_time.replace(poll_time), poll_time);
+            let covered_time = progress.update_covered_time(times, |id| id != create_id(&0));
+            covered_time.map(|time| (time - start_time).as_secs())
+        });
+        let expected = [None, None, Some(10), Some(10), Some(20), Some(50), Some(60)];
+        assert_eq!(covered_times_s, expected);
     }
 }
