@@ -49,6 +49,18 @@ A directory of up to 32 files is one batch.
 I expected a third less CPU time, since `getdents` and the unmount were 32% of the profile. They fell to 11%, but each file that is read now takes a lookup, and the sum for ten mounts and their programs went only from 22.0 and 22.3 s to 20.5 and 21.9.
 It stays for the memory. `READDIRPLUS_AUTO` would not do: it always uses the first request of a directory.
 
+## At full size
+
+One run of 300 mounts on twelve machines, beside the saves. It was built without any link-time optimization, which doubled all user CPU time, and site b was still failing after the pause of a replica.
+At sites a and c every mount had listed its tenth after 60 to 75 s, with half of its machine's cores in the kernel. Each then read about 700 files a second, so all would have needed 70 s more; the run ended first. At b they listed 8 to 16% in that time.
+A directory's reads take 28 ms there: two hops, the slowest of ten holders, and 40 requests of the kernel. No prefetching can predict a random directory.
+A mount that was stopped during a read printed a panic, since `JoinSet::join_all` takes the runtime's shutdown for one. That is fixed.
+
+## From 3 to 12 nodes
+
+The same 20 mounts with empty caches, three alternating runs: the busiest node used 9.5, 10.6 and 9.6 CPU s with 3 nodes, and 3.5, 3.9 and 3.8 with 12. That is 2.5 to 2.7 times, but the three nodes also had 0.3 cores of background work each, which I did not subtract.
+Without it the ratio is probably below 2, so **this mix misses the goal of 3**: a fixed third of the busiest node's time is the first reading of the tree, and a batch needs calls to ten nodes instead of two.
+
 ## What stands in the way
 
 - **The kernel's round trips**: two for each directory, and two for each file that is read. Half of a mount's CPU time is in the kernel, and half of that switches threads.

@@ -445,7 +445,12 @@ impl Client {
 async fn run_task<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> T {
     let mut tasks = tokio::task::JoinSet::new();
     tasks.spawn(JobContext::get_current().run_async(future));
-    tasks.join_all().await.pop().expect("the set has one task")
+    match tasks.join_next().await.expect("the set has one task") {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops the caller next.
+        Err(_) => std::future::pending().await,
+    }
 }
 
 #[cfg(test)]
@@ -533,5 +538,14 @@ mod tests {
             rejected_count += usize::from(count_contents(mutated) < 3);
         }
         assert!(rejected_count > 2_700, "rejected_count={rejected_count}");
+    }
+
+    #[test]
+    fn task_that_a_shutdown_cancels_causes_no_panic() {
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let mut task = std::pin::pin!(run_task(std::future::pending::<()>()));
+        assert!(runtime.block_on(async { futures::poll!(&mut task) }).is_pending());
+        drop(runtime);
+        assert_eq!(futures::FutureExt::now_or_never(task), None);
     }
 }
