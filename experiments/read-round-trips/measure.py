@@ -137,7 +137,7 @@ class Run:
             "DELTASTORE_TRACE": "1",
         }
         process = await asyncio.create_subprocess_exec(
-            self.options.client or self.options.binary,
+            self.options.binary,
             *arguments,
             cwd=home / "files",
             env=variables,
@@ -216,12 +216,12 @@ class Run:
                 if throttle:
                     throttle.cancel()
             load.cancel()
+            await asyncio.wait([load])
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="an absolute path")
-    parser.add_argument("--client", type=Path, help="another binary for the commands")
     parser.add_argument("--round-trip-ms", type=float, default=20)
     parser.add_argument("--saves-per-s", type=float, default=150)
     parser.add_argument("--stop-ms", type=float, default=100)

@@ -48,6 +48,8 @@ a replica answers a known number alone, and a voter does not look up the changes
 
 ## What remains
 
+All three were [addressed later](read-round-trips.md), except for the fetch of a proposal.
+
 - A feed's cursor names one replica, so its polls wait for that replica even when it is slow. It has an alternative only if the difference was empty.
 - A replica fetches changes and proposals from its neighbours in a fixed order, so a slow one that still answers delays the other two.
 - A client probes a node after 10 ms of silence. On a LAN of 6 ms, a site got 460,000 probes for 760,000 other requests.
