@@ -79,7 +79,7 @@ A run at full size had the third of those builds, but was overloaded by a slow b
 
 - **16% pinned another node than their own, against 3% before**, at two more round trips. A race or a suspicion moves a poll to the replica that its cursor does not name, and the next one back. Naming all three needs a position of the replica that was not awaited.
 - **11% waited for a second replica to apply the highest number**, 1.4% for over 100 ms. The lower number would be correct, but a sync right after a save could then show an older one.
-- 23% first fetched or applied a change, and 2% fell back to a reconciliation, with a median of 70 to 80 ms.
+- 23% took over 2 ms to compare or fetch recent changes, and 2% fell back to a reconciliation, with a median of 70 to 80 ms.
 - A layout older than a minute is refreshed over a second connection, so a real client's poll costs two handshakes.
 - **Compressed files are unchanged.** One step took 333 to 354 CPU ms for the FBX, 166 for the zip and 152 to 156 for the `.blend`, whose limits are 107, 114 and 72 ms. Their profiles are flat: the largest function has 18, 9 and 13%,
-  and the kernel 40 to 90%, with 10,000 to 20,000 page faults. The standard load's ratios of 3 to 5 in the last runs without a fault fell into three seconds, beside saves and syncs of over 100 MB.
+  and the kernel 40 to 80%, with 10,000 to 20,000 page faults. The standard load's ratios of 3 to 5 in the last runs without a fault fell into three seconds, beside saves and syncs of over 100 MB.
