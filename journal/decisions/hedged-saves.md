@@ -22,6 +22,7 @@ The catalog's commits and the lock check already take the first quorum, and the 
 ## A hedged request to the fallback holder
 
 The first fallback holder has a [spare copy](spare-copies.md) of the base. If the owner has not answered in 60 ms plus 14 ns for each byte of the change, the origin sends it the same request, and takes the first receipt.
+That applies only to a content that has at most 4 MiB together with its parent.
 The protocol already allowed two holders at once after a suspicion, so no invariant changes.
 
 | `StoreContent` in that run, ms | p50 | p90 | p95 | p99 | the delay |
@@ -31,7 +32,7 @@ The protocol already allowed two holders at once after a suspicion, so no invari
 | 15 to 35 MB, token deltas | 30 | 120 | 378 | 2,666 | 270 to 550 |
 | above 60 MB | 128 | 697 | 1,040 | 2,470 | 900 to 1,600 |
 
-A hedged request for a large file is expensive: it promotes the chain, rebuilds from a cold base, and the handoff makes the owner rebuild each link. So:
+A hedged request adds load: it promotes the chain and rebuilds from a cold base, both holders send to the other sites, and the handoff makes the owner rebuild each link. So:
 
 - A node pays for one request that loses with 32 uploads, and saves up for 16. One that wins is refunded twice. Under uniform overload, where they lose, that bounds the added inserts to 3%. A node starts without credit.
 - The fallback declines if any job waits in that queue, or if it lacks a base of 256 KiB or more.
@@ -42,7 +43,23 @@ Three sites of three nodes on one machine, 80 ms apart, where each `fsync` of on
 | files of that owner | before | after | without the stall |
 |---|---|---|---|
 | five small edits, three runs | 2,140 to 4,121; 2,134 to 4,047; 2,128 to 3,995 | 156 to 187; 177 to 568; 148 to 213 | 110 to 780 |
-| three edits of a PNG of 21 MB, one run | 2,604, 3,048, 3,633 | 1,702, 1,114, 1,067 | 450 to 810 |
+| three edits of a PNG of 21 MB, one run, before the size limit | 2,604, 3,048, 3,633 | 1,702, 1,114, 1,067 | 450 to 810 |
+
+### Large contents are not hedged
+
+The first version had no size limit. The guess was that hedged requests lose under uniform overload, so that the budget bounds them. A full-size run showed otherwise. It was built without link-time optimization
+by mistake, which doubled the user CPU time, so every node was overloaded. The table has the traced edits of one file in its first minute, and the mean time of their insert jobs at all sites, in ms.
+
+| size | earlier run | not hedged | hedged | share hedged |
+|---|--:|--:|--:|--:|
+| under 2 MiB | 9 | 13 | 49 | 17 of 430 |
+| 15 to 35 MB | 46 | 196 | 1,038 | 7 of 103 |
+| above 35 MB | 284 | 1,126 | 8,047 | 8 of 81 |
+
+The hedged saves above 35 MB took 44% of that size's job time. They were slow to begin with, so that is an upper bound of what hedging added, but a budget that counts requests does not bound it, and wins refill it.
+So a large save waits for a slow owner, as before. To hedge it, the budget would have to count bytes, and the owner's insert would have to end.
+
+### Alternatives
 
 | option | why not |
 |---|---|

@@ -1,4 +1,4 @@
-//! A hedged request stores an upload at the first fallback holder while its owner is late.
+//! A hedged request stores a small upload at the first fallback holder while its owner is late.
 //!
 //! An owner with a stalled disk or few free cores still answers pings, so no failover starts. The
 //! first receipt counts, and the handoff later moves the content. See
@@ -13,8 +13,11 @@ use tokio::time::{Instant, sleep};
 
 use super::coordinator::SaveCoordinator;
 use super::participant::{StoreContent, StoredContent};
-use crate::rpc::{Outcome, Peer, PeerMap, View};
+use crate::rpc::{Outcome, Peer, PeerMap, Request, View};
 
+/// For a content and its parent together. Hedged requests for larger ones add seconds of jobs each,
+/// which makes more owners late.
+const WORK_BYTES_MAX: u64 = 4 << 20;
 /// With the time for each byte, this is about the 97th percentile of `StoreContent` at peak load.
 const FIXED_DELAY: Duration = Duration::from_millis(60);
 const DELAY_NS_PER_BYTE: u64 = 14;
@@ -86,6 +89,9 @@ impl SaveCoordinator {
         request: &StoreContent,
     ) -> Option<StoredContent> {
         let ([owner, fallback, ..], budget) = (holders, &self.hedge_budget) else { return None };
+        if request.get_work_bytes() > WORK_BYTES_MAX {
+            return None;
+        }
         // The other uploads of a change share the owner's queue, and the payload crosses two more links.
         let work_bytes = JobContext::get_current().get_size().max(request.size)
             + 2 * request.payload.get_length();

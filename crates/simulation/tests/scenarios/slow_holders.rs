@@ -77,6 +77,24 @@ fn slow_owner_hedges_its_own_upload_once_earlier_uploads_have_paid_for_it() {
 }
 
 #[test]
+fn only_uploads_of_up_to_4_mib_are_hedged() {
+    let configure = |settings: &mut Settings| {
+        (settings.hedge_cost, settings.inline_bytes_max) = (0, 8 << 20);
+    };
+    check_configured_scenario(&[3, 1], configure, async |world| {
+        let owner = &list_holders(world, "a")[0];
+        for (size, is_hedged) in [(4 << 20, true), ((4 << 20) + 1, false)] {
+            let intent = create_intent(world, None, draw_bytes(size));
+            owner.set_job_delay(JOB_DELAY);
+            let duration = measure_duration(retry_save(world, &owner.name, &intent)).await;
+            owner.set_job_delay(Duration::ZERO);
+            assert_eq!(duration < JOB_DELAY, is_hedged, "size={size} duration={duration:?}");
+            world.wait_until_settled().await;
+        }
+    });
+}
+
+#[test]
 fn fallback_without_the_base_leaves_the_delta_to_the_slow_owner() {
     let configure = |settings: &mut Settings| {
         (settings.hedge_cost, settings.spare_bytes_max) = (0, 0);
