@@ -105,3 +105,6 @@ At 200 Mbit/s, 194 MB of files with a median of 400 kB took 70% and 74% of it, f
 The independent check again found every node's lag equal to its uptime, under a purge each second and changes of 4,200 files on a starved machine, and this time hardly a stripe was written. A purge makes the next poll compare
 the summaries, in which every uncovered content makes its slot differ. Each slot then took two throttled steps in series, and a batch waited for 512 of them at its slowest source. The earlier scenario has too few files for that, and its steps take no time.
 One request now compares 256 slots, once for each batch. The cause was read from the code.
+
+Two sites then had lags of 27 to 77 s at a load average of 200, and one that had been erased twice stayed at its uptime. The lag advanced only at a moment without any deferred content, however briefly each waited.
+It is now the age of the oldest one. That this was the cause at the third site is a guess.

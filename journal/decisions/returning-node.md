@@ -36,6 +36,12 @@ The changes were measured only together.
 
 **So the goal is missed, and whole commands show no gain.** Both builds had the slow check for stale edits, with which the same saves reach 2.5 to 3 without a fault, and neither renewed an ended term at once. The worst saves were not traced.
 
+## A catalog replica that resumes
+
+In a run at full size, overloaded by a slow build, a replica resumed after 52 s, and its site then failed saves and locks for 90 s. I suspected its catch-up of contents. But for the first half minute two or three of its cores were idle,
+requests without an await took 0 ms, and every await took about 2 s. A commit applies its change on an async thread, and that step took 23 ms at the median in place of 0.1. Scaled from the traced share of the saves, it occupied 8.4 threads of 8.
+The step's only wait is for the catalog's writer, which the catch-up uses too. It now leaves the async threads whenever that lock is held. **Its effect was not measured**, and the traces do not show which writer held the lock for so long.
+
 ## Options that were not taken
 
 | option | why not |

@@ -140,6 +140,14 @@ impl<S> Deref for Storage<S> {
     }
 }
 
+impl Storage<Catalog> {
+    /// Returns whether a short write may run on an async thread now. While a replica catches up, other
+    /// writes follow each other for many seconds, and commits would keep every async thread waiting.
+    pub fn accepts_short_write(&self) -> bool {
+        self.accepts_short_job() && !self.store.is_writing()
+    }
+}
+
 impl<S: Store> Storage<S> {
     pub fn set_observers(&self, observers: Vec<Weak<dyn StoreObserver>>) {
         assert!(self.observers.set(observers).is_ok(), "the observers are set once");
@@ -188,8 +196,7 @@ impl<S: Store> Storage<S> {
         }
     }
 
-    /// Returns whether a short write may run on an async thread now.
-    pub fn accepts_short_job(&self) -> bool {
+    fn accepts_short_job(&self) -> bool {
         *self.long_write_count.borrow() == 0
     }
 
@@ -341,5 +348,34 @@ impl<S: Store> Worker for MaintenanceWorker<S> {
         self.timer.observe_value(self.storage.get_write_position());
         let node_count = self.rpc.get_view().get_site().nodes.len();
         sleep(self.timer.compute_interval(MAINTENANCE_INTERVAL, node_count)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_runtime::{MemoryDisk, SystemHost};
+    use deltastore_store::CatalogOptions;
+
+    use super::*;
+    use crate::executor::JobQueues;
+
+    #[tokio::test]
+    async fn short_write_does_not_wait_for_another_on_an_async_thread() {
+        let executor = Executor::new(Arc::new(SystemHost::new()), JobQueues::new(1 << 30));
+        let disk = MemoryDisk::new(0);
+        let catalog = Catalog::open(disk.mount(), CatalogOptions::default(), 1).unwrap();
+        let storage = Arc::new(Storage::new(executor.into(), "a1".into(), catalog));
+        assert!(storage.accepts_short_write());
+        let suspension = disk.suspend_writes();
+        let write = storage.run_job(false, |catalog| catalog.put_metadata("name", b"value"));
+        let resume_writes = async {
+            while storage.accepts_short_write() {
+                sleep(Duration::from_millis(1)).await;
+            }
+            drop(suspension);
+        };
+        let writes = async { tokio::join!(biased; write, resume_writes).0 };
+        tokio::time::timeout(Duration::from_secs(120), writes).await.unwrap().unwrap();
+        assert!(storage.accepts_short_write());
     }
 }

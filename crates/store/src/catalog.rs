@@ -225,6 +225,11 @@ impl Catalog {
         check_session(self.session.try_read().ok_or_else(create_error)?)
     }
 
+    /// Returns whether a write would now wait for another.
+    pub fn is_writing(&self) -> bool {
+        self.unlogged_session.is_locked()
+    }
+
     fn lock_writer(&self) -> Writer<'_> {
         Writer { catalog: self, unlogged_session: self.unlogged_session.lock() }
     }

@@ -248,7 +248,7 @@ impl Replicator {
             let apply = move |replicator: &Replicator| replicator.apply_change(&shared);
             match self
                 .executor
-                .run_job(self, is_short && self.catalog.accepts_short_job(), apply)
+                .run_job(self, is_short && self.catalog.accepts_short_write(), apply)
                 .await?
             {
                 Applied::Stored(stamp) => return Ok(stamp),

@@ -85,7 +85,8 @@ impl Replicator {
         entries: Vec<Arc<LogEntry>>,
     ) -> Outcome<()> {
         let operations = entries.iter().flat_map(|entry| &entry.operations);
-        let is_short = operations.map(count_lookups).sum::<usize>() <= SHORT_ENTRY_COUNT;
+        let is_short = operations.map(count_lookups).sum::<usize>() <= SHORT_ENTRY_COUNT
+            && self.catalog.accepts_short_write();
         let applied = self.catalog.run_job(is_short, move |catalog| {
             let mut results = entries.iter().map(|entry| catalog.apply_log_entry(partition, entry));
             results.find(|result| !matches!(result, Ok(AppliedEntry::Stored))).transpose()
