@@ -9,7 +9,14 @@ import project_checks
 import workspace_checks
 from availability import check_availability
 from branches import check_branches
-from history import BRANCH_DEPOT, WORKSPACE_DEPOT_PREFIX, History, Violations, describe_event
+from history import (
+    BRANCH_DEPOT,
+    PROXY_SUFFIX,
+    WORKSPACE_DEPOT_PREFIX,
+    History,
+    Violations,
+    describe_event,
+)
 from merges import check_text_merges
 from operations import check_operations
 from purges import check_purges
@@ -110,6 +117,7 @@ def check_identity(history: History) -> Violations:
 def check_refusals(history: History) -> Violations:
     """A save whose every attempt got a 4xx, 503 or 507 never becomes a version."""
     keys = {save["key"] for save in history.get_events("save") if save["status"] in (0, 201, 504)}
+    keys -= {save["key"] for save in history.get_events("save") if save.get("is_forbidden")}
     keys |= {event.get("key") for event in history.commands if event["exit_status"] != 1}
     for version in history.versions.values():
         if version["message"] not in keys and not version["path"].startswith(f"{BRANCH_DEPOT}/"):
@@ -204,6 +212,8 @@ def check_isolation(history: History) -> Violations:
                 first_unknown_starts.setdefault(write["node"], write["start"])
                 + ISOLATION_DETECTION_S
             )
+            # A proxy's 504 may be the first one of any node, or its own.
+            is_late &= not write["node"].endswith(PROXY_SUFFIX)
             if write["status"] in (201, 204) or is_late:
                 yield f"an isolated site did not refuse a write: {describe_event(write)}"
 
@@ -249,7 +259,9 @@ def check_tags(history: History) -> Violations:
 def check_rights(history: History) -> Violations:
     """A token gives only its rights. Once revoked, it is refused by that node and finally by all."""
     for event in history.replies:
-        is_granted = event["status"] in (200, 201, 404, 409, 504)
+        # A proxy answers 504 to a write without a reply. `check_refusals` shows that it failed.
+        is_unknown = event["status"] == 504 and not event["node"].endswith(PROXY_SUFFIX)
+        is_granted = is_unknown or event["status"] in (200, 201, 404, 409)
         if event.get("leaked") or (event.get("is_forbidden") and is_granted):
             yield f"a token exceeded its rights: {describe_event(event)}"
     revocations = {e["token"]: e for e in history.get_events("revoke") if e["status"] == 204}

@@ -322,6 +322,8 @@ CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
     (checks.check_tags, "read tag", {"status": 404}),
     (checks.check_rights, "forbidden", {"status": 200}),
     (checks.check_rights, "remote list", {"leaked": ["d/y"]}),
+    (checks.check_rights, "forbidden", {"status": 504}),
+    (checks.check_refusals, "save third", {"status": 504, "is_forbidden": True}),
     (checks.check_rights, "probe", {"status": 200}),
     (checks.check_refusals, "new", create_record()["x2"] | {"id": "x4", "message": "aborted"}),
     (checks.check_invalid_requests, "abort", {"status": 201}),
