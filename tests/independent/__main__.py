@@ -53,7 +53,6 @@ from purges import PurgeLoad, scan_directories
 from recorder import Json, Recorder
 from workspace_users import create_loops
 
-ENCODED_SAVE_PAUSE_S = 9
 COUNTED_FIELDS = {
     "fault": "name",
     "project_step": "action",
@@ -158,7 +157,7 @@ def main() -> int:
     if arguments.command == "load":
         load = Load(recorder, arguments.duration_s)
         loops: list[Loop] = [(LargeSaves(load).save_file, arguments.large_pause_s)] * 2
-        loops.append((EncodedSaves(load).save_file, ENCODED_SAVE_PAUSE_S))
+        loops.append((EncodedSaves(load).save_file, 1.8 * arguments.large_pause_s))
         numbers = NumbersLoad(load)
         loops += [(numbers.read_position, 0.2), (LocksLoad(load).edit_locked_files, 0.4)] * 2
         loops += [(numbers.save_successor, 0.5), (numbers.compete_for_tag, 0)]
@@ -167,7 +166,8 @@ def main() -> int:
         loops.append((numbers.read_asset_range, 1))
         signal.signal(signal.SIGTERM, load.stop_operations)
         if arguments.binary:
-            loops.append((Commands(load, arguments.binary, arguments.ca_file).edit_file, 1))
+            commands = Commands(load, arguments.binary, arguments.ca_file)
+            loops.append((commands.edit_file, arguments.large_pause_s / 5))
         load.run_threads(arguments.thread_count, arguments.pause_s, loops)
     elif arguments.command == "workspaces":
         load = Load(recorder, arguments.duration_s)

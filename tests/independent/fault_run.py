@@ -205,7 +205,7 @@ class FaultRun:
         for site in SITES:
             options = ["--binary", self.cluster.binary, "--duration-s", "inf"]
             keys = ["--proxy-keys", self.cluster.get_node_directory(f"{site}1")]
-            self.start_client("load", site, *options, "--thread-count", 4, "--large-pause-s", 15)
+            self.start_client("load", site, *options, "--thread-count", 4, "--large-pause-s", 25)
             options += ["--directory", self.directory / f"{site}-clients"]
             self.start_client("workspaces", site, *options, *self.samples)
             self.start_client("projects", site, *options, *keys)
