@@ -58,11 +58,16 @@ A mount that was stopped during a read printed a panic, since `JoinSet::join_all
 
 ## From 3 to 12 nodes
 
+**Listings meet the goal of 3.** `large-tree --files 200000 --sites 2 --steps farm --agents 10 --duration-s 15`, without parity, ran once for each size on an idle machine. It now subtracts the saves' CPU time.
+The agents got 31.3 million files for each CPU second of the busiest node with 3 nodes, and 104.9 million with 12: 3.35 times. The saves' p99 beside them was 1.12 and 1.07 times that without them.
+
 The same 20 mounts with empty caches, three alternating runs: the busiest node used 9.5, 10.6 and 9.6 CPU s with 3 nodes, and 3.5, 3.9 and 3.8 with 12. That is 2.5 to 2.7 times, but the three nodes also had 0.3 cores of background work each, which I did not subtract.
 Without it the ratio is probably below 2, so **this mix misses the goal of 3**: a fixed third of the busiest node's time is the first reading of the tree, and a batch needs calls to ten nodes instead of two.
 
 ## What stands in the way
 
+- **The 17th listing waits for the shared number**, and for its difference. On an idle machine, with a million files, 5,000 small files took 2.43 s cold, then 1.42 and 1.30 s, against a goal of 1.4; the earlier code was not run there.
+  With 40,000 files on a busy one, six runs each took 0.60 to 0.97 s before and 0.54 to 1.65 s after, the first the slowest. Listing at the mount's own number meanwhile would hide the wait, but adds load just when the replicas are slow.
 - **The kernel's round trips**: two for each directory, and two for each file that is read. Half of a mount's CPU time is in the kernel, and half of that switches threads.
 - **A tiny file costs the nodes 250 µs**, mostly one call to its holder. The files of a directory are spread over all nodes, so few of those calls share a packet. A key for each directory would change the placement of all contents.
 - A mount keeps about 700 bytes for each listed file, until the kernel forgets its directory.

@@ -21,7 +21,7 @@ The nodes had the batches of small files and the levels of shared numbers, but n
 
 - **A first listing is one chain of pages**, since each cursor comes from the page before. So it takes as long as its CPU time, on one core. Pages that start at paths chosen in advance could be built in parallel.
 - **The slow lock was not traced.** A read of heads also waited for 0.7 s, which suggests a blocked thread or a starved process rather than the depot log. With 20,000 files and three sites of three nodes the worst was 0.55 s.
-- **On an idle machine the lock meets its goal.** With a million files and a release build, in one run, the worst lock and release took 0.80 s, the worst save 0.72 s, and the worst read of heads 0.38 s. No code had changed for it.
+- **On an idle machine the lock meets its goal.** With a million files and a release build, in one run, the worst lock and release took 0.80 s, the worst save 0.72 s, and the worst read of heads 0.38 s. A second run gave 0.94 s. No code had changed for it.
   The first save took 79 µs, against a goal of 60. Its profile is flat: `memmove` has 7%, `memcmp` 4%, and no other function 3%.
 - 7% of the first save's CPU time went to the content store's one writer lock.
 
