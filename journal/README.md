@@ -528,6 +528,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A repeated `undo` of a replacement reported a false conflict](bugs/workspace/repeated-undo-of-replacement.md)
 - [`resolve` trusted a lagging site](bugs/workspace/resolve-at-lagging-site.md)
 - [`resolve` took every absent file for a deletion](bugs/workspace/resolve-deleted-absent-file.md)
+- [`resolve` dropped the parent of an edit that only a deletion succeeded](bugs/workspace/resolve-drops-parent-behind-deletion.md)
 - [`cherry-pick` and `undo` took a `resolve --into` for a replacement](bugs/workspace/resolve-into-picked-as-replacement.md)
 - [`resolve --into` left a colleague's content in the user's working file](bugs/workspace/resolve-into-replaces-own-edit.md)
 - [`resolve` stored what `save` refuses](bugs/workspace/resolve-skipped-save-checks.md)

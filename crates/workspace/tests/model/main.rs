@@ -130,7 +130,8 @@ fn other_programs_and_reused_paths_lose_no_edit() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    let seeds = [40_422, 6_119_644, 7_002_221, 7_007_171, 7_032_556, 7_101_834, 9_012_732];
+    let seeds =
+        [40_422, 6_119_644, 7_002_221, 7_007_171, 7_032_556, 7_101_834, 9_012_732, 20_021_552];
     seeds.into_iter().for_each(|seed| check_seed(seed, other_programs::create_model));
     [41_308, 201_280].into_iter().for_each(|seed| check_seed(seed, create_model));
 }

@@ -30,6 +30,7 @@ pub async fn read_text(depot: &Depot<'_>, path: &str, base: Base) -> Result<Opti
 
 /// Returns the last texts of the deletions among the shown heads of `working`, if they have edits that it
 /// and the other heads lack. Keeping the file is a decision against its deletion, not against those edits.
+/// They include its parent, if only deletions succeed that: the merge would otherwise not descend from it.
 pub async fn list_deleted_edits(depot: &Depot<'_>, working: &WorkingFile) -> Result<Vec<Head>> {
     let heads = &working.file.shown_heads;
     let (deletions, mut sides): (Vec<_>, Vec<_>) =
@@ -53,6 +54,18 @@ pub async fn list_deleted_edits(depot: &Depot<'_>, working: &WorkingFile) -> Res
         {
             edits.push(head);
         }
+    }
+    let merged = heads.iter().filter(|head| head.base.value.is_some()).chain(&edits);
+    let merged_ids = ancestry.collect_ancestors(&Vec::from_iter(merged.map(|head| head.base.id)));
+    if let Some(id) =
+        working.file.get_base_id().filter(|id| !edits.is_empty() && !merged_ids.contains(id))
+    {
+        let parent = depot
+            .prefix
+            .convert_versions(&last_contents)
+            .into_iter()
+            .find(|head| head.base.id == id);
+        edits.extend(parent);
     }
     Ok(edits)
 }
