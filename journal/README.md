@@ -411,6 +411,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A range of a large file of 0.3.0 could have another file's bytes](bugs/storage/range-of-file-without-trailer.md)
 - [A disk that was added again stayed failed](bugs/storage/readded-disk-stays-locked.md)
 - [Reads and edits failed for lack of temporary space](bugs/storage/reads-need-free-space.md)
+- [Released stripes returned after a crash](bugs/storage/released-stripes-return.md)
 - [`PENDING` was 0 after a reload that removed a disk](bugs/storage/removed-disk-not-pending.md)
 - [The simulation checked the repairs of a site that had reported pending work](bugs/storage/repair-check-of-a-lost-site.md)
 - [The repair of a large site congested a slow link](bugs/storage/repair-congests-slow-link.md)

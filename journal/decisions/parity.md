@@ -99,6 +99,7 @@ block that the node had cached. The node went on reporting full coverage, and wo
 
 `experiments/parity/rebuild_rate.py`: 12 nodes, each in a network namespace with a token bucket in both directions. For each rebuilt byte, each of the 11 others sends 8/11 and receives 7/11, so the rebuilt node's link is the limit.
 At 200 Mbit/s, 194 MB of files with a median of 400 kB took 70% and 74% of it, from the first missing content to the last insert. That is a release build on tmpfs, at a load average of 200.
+At 1 Gbit/s, with all nodes on six otherwise idle cores, 375 MB took 71%, 69% and 68%. So the goal of 70% is about met at these rates. Faster links, real disks and small contents were not measured.
 
 ## No stripe for minutes
 

@@ -98,6 +98,7 @@ So each trial met its price, at 150 kB for a CPU-second, and yet a fifth of the 
 | one site recompresses, and the others fetch its result | It saves two thirds, but each result crosses the WAN and is rebuilt again. |
 | **Each large content lets a twelfth of its stored bytes of small ones be skipped** | Chosen. A store of small files is unchanged. At the best gain that we have seen, a third, any other grows by under 3%. |
 
+On the idle machine, one run each, the nodes took 15.4 ms/MB in place of 17.1, and 3.4 of that after the load in place of 4.8. They stored 56.5 kB/MB against 56.8. The second build had other changes too, of reads and of the client.
 The allowance is in memory, so after a restart small contents are recompressed until a large one has passed.
 
 The rest of the time after the load is the deferred rebuild, about 3 ms/MB, which invariant 1 requires: 45% of its bytes start from a cold chain. No run contains a scrub of its own saves, which [rebuilds](one-rebuild.md) each new content

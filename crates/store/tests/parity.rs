@@ -234,3 +234,28 @@ fn release_of_space_ends_with_no_file_and_reports_the_loss() {
     while fixture.store.release_space() {}
     assert_eq!((fixture.disk.get_used_bytes(), fixture.store.get_disk_bytes()), (0, 0));
 }
+
+/// The removal of a segment is not synced, so a crash may restore its file.
+#[test]
+fn released_stripes_do_not_return_after_a_crash() {
+    for seed in 0..20 {
+        let mut fixture = Fixture::new(seed);
+        // A full memtable would cause a checkpoint too.
+        let options = ParityOptions { memtable_bytes: 1 << 20, ..OPTIONS };
+        fixture.store = ParityStore::new(fixture.disk.mount(), options);
+        for index in 0..40 {
+            let (bytes, node) = (vec![index; 500], usize::from(index));
+            let member = create_member(node, &bytes);
+            fixture.pieces.insert(member.piece.encoding.get_id(), bytes.into());
+            assert!(fixture.apply_edit(None, member));
+        }
+        fixture.run_maintenance();
+        assert!(fixture.store.release_space());
+        fixture.run_maintenance();
+        let expected = fixture.list_covered();
+        assert!((1..40).contains(&expected.len()), "covered_count={}", expected.len());
+        fixture.reopen_after_crash();
+        assert_eq!(fixture.list_covered(), expected, "seed={seed}");
+        fixture.check_stripes();
+    }
+}

@@ -68,6 +68,10 @@ impl ParityStore {
         let released = tables.list_addresses(0..oldest_start, STEP_STRIPE_COUNT)?;
         released.iter().try_for_each(|&address| tables.forget_stripe(address))?;
         let mut has_dropped = !released.is_empty();
+        if has_dropped {
+            // No record ends these stripes, so only a checkpoint keeps them from returning at a start.
+            tables.index.freeze();
+        }
         let damaged_address = self.damaged_addresses.lock().pop_first();
         if let Some(stripe) =
             damaged_address.map(|address| tables.get_stripe(address)).transpose()?
