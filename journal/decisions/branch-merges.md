@@ -78,3 +78,7 @@ An inherited version has another id in each branch, so all records of the state 
 
 **The switch misses its goal** of one scan plus the difference, and Lore's 143 ms on a quiet machine. In one trace, the scan took 0.18 s, the rest of the listing and its comparison 0.16 s, and the new state 0.45 s,
 of which 0.24 s are one thread's commit. Joining the state with the listing on all cores gained nothing that this load could show. Only translated ids would remove that work.
+
+Later, the new records stopped going through an update: they are encoded with their index entries on all cores, and written to pages as they are. The listing is converted on several threads.
+In five alternating runs of development builds, at a load of 180, the command's own thread took 0.10 to 0.12 CPU s instead of 0.27 to 0.31, and the command 0.8 to 1.0 s instead of 1.3 to 1.6 in the last four. The two changes were not timed separately.
+At a load of 43, with this crate at `opt-level = 3`, a switch took 0.22 to 0.25 s and 1.4 CPU s, and `status` 0.05 s. **That still misses the goal**: the whole branch is listed, page after page, and the whole state is written.

@@ -202,3 +202,42 @@ With and without the raw comparison, `measure_descent` gave the same counts: 1 f
 
 **The check still doubles that save.** It reads and chunks three files. The search for boundaries takes 0.4 to 0.9 ns a byte in a release build, and a version in 16-bit lanes was no faster.
 Noisy formats also sort three million shingles. Two ways remain, neither built: upload during the check and commit after it, or compare the ranges of the synced delta with those of the uploaded one.
+
+## The same verdicts in less time
+
+Once the standard load saved with the defaults, the check decided its tail: the p99 of wait / limit went from 1.6 to 3.1. The table above had also understated it. After several syncs a file has four older versions,
+so the check reads six files and compares four triples. The condition was that no stale edit which it found may be missed.
+
+| change | its gain alone |
+|---|---|
+| AVX-512 hashes eight shingles at a time, for boundaries and samples. The reads use the scheduler's threads and buffers. | reading three plain files: 17 to 44% less CPU time. Other processors keep a scalar loop, which was not timed. |
+| Samples are partitioned by hash, and classified and joined to runs in parallel. Before, one thread gathered and walked three million around a sort. | a comparison: 267 to 122 CPU ms for the `.blend`, 524 to 202 for the FBX, 367 to 115 for a gzip `.blend` of 1.4 MB |
+| The frames of a Zstandard file are decompressed in parallel, into at most 768 MiB for all versions. | reading three: 714 to 530 CPU ms, with the first row; it removes the longest serial step |
+| The older versions are compared concurrently, and with each other only after a suspicion. | three comparisons of seven; not timed alone |
+| Cached versions are hashed during the comparison. Missing ones are downloaded concurrently. | not timed alone |
+
+The old and the new code gave identical verdicts and identical lists of runs (6 million) on 1,019 triples of the small histories, and identical verdicts on 26 of the real-size ones.
+
+Whole saves against two sites at 80 ms, as wall ms; client CPU ms. Medians of three alternating runs at a load average of about 45 on 32 cores, so wall times are noisy. The old program is a release build, and the new one a development build
+with this crate at `opt-level = 3`. Each repetition adds a head to the file.
+
+| | `--trust-parents` | one sync: before | now | five syncs: before | now |
+|---|---|---|---|---|---|
+| mean of 13 | 276; 412 | 428; 1,116 | 375; 839 | 1,007; 2,594 | 461; 1,402 |
+| FBX | 307; 928 | 647; 3,144 | 507; 2,254 | 3,734; 8,012 | 1,212; 4,002 |
+| compressed `.blend` | 351; 307 | 845; 1,627 | 532; 1,169 | 1,939; 4,558 | 404; 2,385 |
+| TGA | 215; 359 | 242; 770 | 249; 574 | 435; 1,102 | 408; 753 |
+
+The first column is of the runs with one sync; with five its mean was 320; 396. Under the standard load on an idle machine, the saves' p99 fell from 3.12 to 2.02, and the maximum from 5.39 to 2.96 (482 saves).
+The concurrent downloads came later, and that run gave 2.13 against 2.18, with the maximum 2.64 against 3.33.
+
+**The check is still on the critical path**, and the p99 is 2.1 against 1.6 without it. It must decode every version, which is 0.2 to 0.5 CPU s each for a compressed file.
+
+| not taken | why |
+|---|---|
+| Stage during the check, and commit after it | Staging reaches only the local site, so the other site's rebuild would follow the local one instead of running beside it. Reasoned, not built. |
+| Withhold the end of the upload | A token delta is already encoded beside the check, and its windows leave within 25 ms ([One stream](one-stream.md)). Reasoned, not built. |
+| Record chunks during `sync` | Every build machine would pay, under a tighter limit than a save's, and the shingles need the edited file. |
+| Compare only the latest older version if the edit clearly keeps its change | It would save half to three quarters after several syncs. But if that change undid an earlier one, a buffer from before both seems to keep it, and would be missed. |
+| Huge pages for decompressed files | 337 and 395 CPU ms became 441 and 411. |
+| Linear probing in place of `HashMap` | About 8% of a comparison. |

@@ -109,3 +109,13 @@ A small content also enters the cache from memory, which saves an open and a rea
 - A step back beyond every cached version still waits for the node. The chain that a clone downloads has all those versions, but the cache keeps only the result.
 - The replaced file is hashed after the rebuild. Doing that earlier would widen the time in which a write through a mapping goes unseen.
 - A clone of small files plans and records each batch of 16,384 on one thread, while nothing downloads: half of its wall time in a development build, spread over some 40 functions. Each file is also opened three times and synced, which git does not do.
+
+## The serial part of a clone
+
+In a release build, the command's own thread had 2.7 of the 11.4 CPU s of a clone of 100,000 files, and nothing else runs while it plans or records. Its largest parts were planning (22%), queueing the writes (15%), commits (13%),
+the record of pending writes (11%), and page faults throughout (14%). Now the lookups, the encoding and the index entries of a batch run on all cores, vectors are reserved, a new file skips the record of replacements, and large vectors are dropped on another thread.
+
+In development builds that thread took 1.6 and 1.8 CPU s instead of 2.9 and 2.7, two runs each on separate clusters. The changes were not timed separately. **The total CPU time did not fall**: 11.9 and 13.7 s against 12.8 and 11.4, of which over half is the kernel's.
+With this crate at `opt-level = 3` and a load of 43, a clone took 2.8 s, 1.3 of them on that thread. git and Lore were not run beside it.
+
+Planning the next batch during the downloads would hide the rest. It was not built: the state has one record of pending writes, and a batch is planned against the state after the previous one.
