@@ -137,6 +137,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Twenty million files, and one very long history](measurements/many-files.md)
 - [An independent check of merges, shelves, spare copies and parity](measurements/merge-shelves-parity-check.md)
 - [One bad node, disk or clock](measurements/one-bad-node.md)
+- [The promises of 0.4.0 under power loss](measurements/power-loss-check-of-0.4.0.md)
 - [Exact deltas, one pass and few seeks on real-size files](measurements/real-size-deltas.md)
 - [The waits in a save, a sync and a clone of real-size files](measurements/real-size-transfers.md)
 - [Checks of the upgrade to 0.4.0, of earlier bugs and of the installation](measurements/release-checks-of-0.4.0.md)
