@@ -206,12 +206,13 @@ impl Client {
     }
 
     /// Like `request_json`. If the reply is late, another replica gets `hedge` once, although the first
-    /// node answers probes. It may decline with an empty reply.
+    /// node answers probes. It may decline with an empty reply, and its reply counts only if `is_useful`.
     pub(crate) async fn request_hedged<T: DeserializeOwned>(
         &self,
         route: Route<'_>,
         request: Request,
         hedge: Request,
+        is_useful: fn(&T) -> bool,
     ) -> Result<T> {
         let endpoints = self.select_endpoints(route).await?;
         // The second may have lost a race of handshakes.
@@ -219,7 +220,7 @@ impl Client {
         let other = live.take(REPLICA_COUNT).skip(1).last().cloned();
         let second = async {
             tokio::time::sleep(self.transport.get_probe_delay()).await;
-            self.send_for_json::<Option<T>>(other?, &hedge).await.ok()?
+            self.send_for_json::<Option<T>>(other?, &hedge).await.ok()?.filter(is_useful)
         };
         let policy = Policy::for_transfer(request.get_body_size());
         let first = Failover::new(&self.transport, endpoints, policy, self.retry_timeout)

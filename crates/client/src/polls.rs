@@ -106,6 +106,8 @@ impl Client {
             .with_json(body)?;
         let hedge = request.clone().with_header(api::header::PREFER, api::HEDGE_PREFERENCE);
         let prefix = PathPrefix::parse(&body.prefix)?;
-        self.request_hedged(get_prefix_route(&prefix), request, hedge).await
+        // The late node may be the only replica of a cursor, which the other then reports as expired.
+        let has_all_feeds = |reply: &PollReply| reply.feeds.iter().all(Option::is_some);
+        self.request_hedged(get_prefix_route(&prefix), request, hedge, has_all_feeds).await
     }
 }
