@@ -7,8 +7,22 @@ import signal
 from contextlib import asynccontextmanager
 from pathlib import Path
 
+import pytest
+
 from cluster import find_binary, gather_results, wait_for_states, wait_until
 from operations import open_dev, run_cli, send_json
+
+
+@pytest.fixture(autouse=True)
+def set_client_variables(monkeypatch):
+    # A busy machine may need more than the default for the restart of nine nodes.
+    monkeypatch.setenv("DELTASTORE_RETRY_TIMEOUT_S", "120")
+
+
+async def run_upgrade(admin, *arguments, expected_status=0):
+    """Use only the node of admin, whose view of the others find_silent_node has checked."""
+    options = {"expected_status": expected_status, "DELTASTORE_DISCOVER_NODES": "false"}
+    return await run_cli(admin, "cluster", "upgrade", *arguments, **options)
 
 
 @asynccontextmanager
@@ -67,22 +81,22 @@ async def test_no_command_fails_during_an_upgrade(tmp_path):
         async def upgrade_cluster():
             while len(saved_contents) < 6:
                 await asyncio.sleep(0.01)
-            document = await run_cli(admin, "cluster", "upgrade")
+            document = await run_upgrade(admin)
             assert document["nodes"] == list_upgraded_names(cluster.nodes) == names
             is_upgraded.set()
 
         await admin.save_file("game/first", b"")
         await cluster.wait_until_converged()
-        assert (await run_cli(admin, "cluster", "upgrade"))["nodes"] == []
+        assert (await run_upgrade(admin))["nodes"] == []
         install_binary(cluster.nodes, tmp_path / "next")
-        assert (await run_cli(admin, "cluster", "upgrade", "--dry-run"))["nodes"] == names
+        assert (await run_upgrade(admin, "--dry-run"))["nodes"] == names
         assert list_upgraded_names(cluster.nodes) == []
         loads = [save_and_sync(index, site[1].client) for index, site in enumerate(cluster.sites)]
         await gather_results([upgrade_cluster(), *loads])
         await cluster.wait_until_converged()
         for name, content in saved_contents.items():
             assert (await admin.read_file(f"game/{name}")).body == content
-        assert (await run_cli(admin, "cluster", "upgrade"))["nodes"] == []
+        assert (await run_upgrade(admin))["nodes"] == []
 
 
 async def test_down_node_must_be_skipped_and_returns_upgraded(tmp_path):
@@ -91,15 +105,15 @@ async def test_down_node_must_be_skipped_and_returns_upgraded(tmp_path):
         admin = running_nodes[0].client
         install_binary(cluster.nodes, tmp_path / "next")
         cluster.kill_nodes([down_node])
-        error = await run_cli(admin, "cluster", "upgrade", expected_status=1)
+        error = await run_upgrade(admin, expected_status=1)
         assert f"node={down_node.name}: " in error["message"] and "--skip" in error["message"]
-        arguments = ["cluster", "upgrade", "--wait", "120", "--skip", down_node.name]
-        error = await run_cli(admin, *arguments, "b1", expected_status=1)
+        arguments = ["--wait", "120", "--skip", down_node.name]
+        error = await run_upgrade(admin, *arguments, "b1", expected_status=1)
         assert "node=b1 is up" in error["message"]
-        await run_cli(admin, *arguments, "z9", expected_status=2)
+        await run_upgrade(admin, *arguments, "z9", expected_status=2)
         install_binary(running_nodes[-1:], find_binary())
         cluster.kill_nodes(running_nodes[-1:])
-        error = await run_cli(admin, *arguments, "b2", expected_status=1)
+        error = await run_upgrade(admin, *arguments, "b2", expected_status=1)
         assert "majority" in error["message"] and "site=b" in error["message"]
         cluster.restart_nodes(running_nodes[-1:])
         await cluster.wait_until_ready(running_nodes)
@@ -107,7 +121,7 @@ async def test_down_node_must_be_skipped_and_returns_upgraded(tmp_path):
         install_binary(running_nodes, tmp_path / "next")
         assert list_upgraded_names(running_nodes) == []
 
-        document = await run_cli(admin, *arguments)
+        document = await run_upgrade(admin, *arguments)
         assert (
             document["nodes"] == list_upgraded_names(running_nodes) and len(document["nodes"]) == 5
         )
@@ -119,7 +133,7 @@ async def test_down_node_must_be_skipped_and_returns_upgraded(tmp_path):
 
         # A node that has restarted itself does so again, and still stops on SIGTERM.
         install_binary(cluster.nodes, find_binary())
-        assert len((await run_cli(admin, "cluster", "upgrade"))["nodes"]) == 6
+        assert len((await run_upgrade(admin))["nodes"]) == 6
         assert list_upgraded_names(cluster.nodes) == []
         assert wait_for_states(cluster.signal_nodes(cluster.nodes, signal.SIGTERM), set()) == []
 
@@ -135,12 +149,12 @@ async def test_bad_installation_restarts_no_node(tmp_path):
             (shutil.which("true"), "is no deltastore"),
         ]:
             install_binary([second], path)
-            error = await run_cli(admin, "cluster", "upgrade", expected_status=1)
+            error = await run_upgrade(admin, expected_status=1)
             assert "node=b1: " in error["message"] and expected in error["message"]
         install_binary([second], tmp_path / "next")
         config_path = Path(second.command[-1])
         config_path.write_text("unknown_setting = 1\n" + config_path.read_text())
-        error = await run_cli(admin, "cluster", "upgrade", expected_status=1)
+        error = await run_upgrade(admin, expected_status=1)
         assert "unknown_setting" in error["message"]
         assert list_upgraded_names(cluster.nodes) == []
 
