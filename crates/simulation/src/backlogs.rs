@@ -24,7 +24,8 @@ impl World {
     /// Lowers the message limit, and restarts the nodes with caches that hold large records.
     pub(crate) async fn prepare_backlogs(&self) {
         self.set_message_bytes_max(MESSAGE_BYTES_MAX);
-        self.restart_with_large_caches(30).await;
+        // `wait_until_scrubbed` needs up to two cycles for each volume, and two more, within its timeout.
+        self.restart_with_large_caches(15).await;
     }
 
     /// The small caches and frequent scrubs of most seeds make large records slow.
