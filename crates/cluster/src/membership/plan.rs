@@ -140,7 +140,9 @@ pub(super) fn check_seen_epoch(layout: &Layout, proposal: &Layout, seen_epoch: u
 
 /// Returns `current` with one replica replaced, added or removed, so that it is nearer to `target`.
 fn step_replicas(site: &Site, current: &[u16], target: &[u16]) -> Vec<u16> {
-    let missing = target.iter().find(|index| !current.contains(index));
+    // The latest node joins first, because an earlier one may be too full to copy the partition,
+    // and every quorum of a set of two needs both.
+    let missing = target.iter().filter(|index| !current.contains(index)).max();
     let surplus = current.iter().filter(|index| !target.contains(index));
     let surplus =
         surplus.min_by_key(|&&index| site.nodes[usize::from(index)].state != NodeState::Dead);

@@ -251,6 +251,33 @@ fn three_replicas_move_off_nodes_that_are_too_full_to_merge() {
     replace_lagging_full_nodes(3);
 }
 
+/// With two sites, each membership change needs the quorum of site a.
+#[test]
+fn site_keeps_its_quorum_while_it_grows_to_three_replicas_with_a_full_node() {
+    check_scenario(&[2, 1], async |world| {
+        retry_save(world, "b1", &world.create_intent(create_deletions(300))).await;
+        world.wait_until_settled().await;
+        let machine = world.get_machine("a1");
+        // The start removes the padding of the logs.
+        machine.disk.set_capacity(Some(0));
+        machine.disk.close_handles();
+        sleep_ms(3000).await;
+        machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 20_000));
+        world.add_node("a").await;
+        sleep_ms(10_000).await;
+        assert!(!machine.is_ready(), "node=a1 has space for its new replica");
+        let replacement = async {
+            world.add_node("a").await;
+            world.drain_node("a1").await;
+        };
+        let timeout = std::time::Duration::from_secs(60);
+        tokio::time::timeout(timeout, replacement).await.expect("site a has no quorum");
+        sleep_ms(100).await;
+        world.wait_until_settled().await;
+        assert!(world.get_layout().find_node("a1").is_none());
+    });
+}
+
 /// Purges a content whose dependant does not fit into the data directory of a1 as a snapshot.
 async fn purge_base_at_full_node(world: &World) {
     let (versions, _) = save_history(world, "b1", 2).await;
