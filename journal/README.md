@@ -306,6 +306,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A reinstalled cluster waited for a site that was marked lost](bugs/membership/directory-records-leaving-site.md)
 - [Each new epoch repeated the pushed chunks on a slow link](bugs/membership/epochs-repeat-pushed-chunks.md)
 - [A node accepted the data directory of another cluster](bugs/membership/foreign-data-directory.md)
+- [A third node stopped a site that had a full node](bugs/membership/full-joiner-stops-site.md)
 - [A resumed node marked a rejoined site lost](bugs/membership/late-membership-request.md)
 - [A forged token delta held layouts that its job had not reserved](bugs/membership/long-layouts.md)
 - [A site became lost while it had the only copy of a version](bugs/membership/mark-lost-after-erasure.md)
@@ -419,6 +420,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A repair onto another disk left descendants unreadable](bugs/storage/repair-onto-other-disk.md)
 - [A restart forgot found damage](bugs/storage/restart-forgets-damage.md)
 - [A scrub cursor inside damage rebuilt the catalog's index forever](bugs/storage/scrub-cursor-in-damage.md)
+- [The simulation's wait for a clean scrub could time out without damage](bugs/storage/scrub-wait-exceeds-timeout.md)
 - [A scrub cycle that skipped an item counted as complete](bugs/storage/skipped-scrub-item.md)
 - [A stalled append wrote into a later upload with its id](bugs/storage/stalled-append.md)
 - [A node with an empty content disk refused large saves](bugs/storage/temporary-file-exceeds-data-directory.md)

@@ -251,30 +251,49 @@ fn three_replicas_move_off_nodes_that_are_too_full_to_merge() {
     replace_lagging_full_nodes(3);
 }
 
-/// With two sites, each membership change needs the quorum of site a.
+/// Leaves a1 without the space to copy the partition that only a2 holds at site a.
+async fn fill_node_without_replica(world: &World) -> Arc<Machine> {
+    retry_save(world, "b1", &world.create_intent(create_deletions(40))).await;
+    world.wait_until_settled().await;
+    let machine = world.get_machine("a1");
+    // The start removes the padding of the logs.
+    machine.disk.set_capacity(Some(0));
+    machine.disk.close_handles();
+    sleep_ms(3000).await;
+    machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 10_000));
+    machine
+}
+
+/// Adds a node while `joiner` cannot copy its new replica. With two sites, that needs a quorum at site a.
+async fn add_node_during_blocked_move(world: &World, joiner: &Machine) {
+    sleep_ms(5000).await;
+    assert!(!joiner.is_ready(), "node={} has space for its new replica", joiner.name);
+    let addition = tokio::time::timeout(std::time::Duration::from_secs(30), world.add_node("a"));
+    addition.await.expect("site a has no quorum");
+}
+
 #[test]
 fn site_keeps_its_quorum_while_it_grows_to_three_replicas_with_a_full_node() {
     check_scenario(&[2, 1], async |world| {
-        retry_save(world, "b1", &world.create_intent(create_deletions(300))).await;
-        world.wait_until_settled().await;
-        let machine = world.get_machine("a1");
-        // The start removes the padding of the logs.
-        machine.disk.set_capacity(Some(0));
-        machine.disk.close_handles();
-        sleep_ms(3000).await;
-        machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 20_000));
+        let machine = fill_node_without_replica(world).await;
         world.add_node("a").await;
-        sleep_ms(10_000).await;
-        assert!(!machine.is_ready(), "node=a1 has space for its new replica");
-        let replacement = async {
-            world.add_node("a").await;
-            world.drain_node("a1").await;
-        };
-        let timeout = std::time::Duration::from_secs(60);
-        tokio::time::timeout(timeout, replacement).await.expect("site a has no quorum");
+        add_node_during_blocked_move(world, &machine).await;
+        world.drain_node("a1").await;
         sleep_ms(100).await;
         world.wait_until_settled().await;
         assert!(world.get_layout().find_node("a1").is_none());
+    });
+}
+
+/// A move begins without a check that the joiner has the space for its replica.
+#[test]
+#[should_panic(expected = "site a has no quorum")]
+fn site_keeps_its_quorum_while_it_shrinks_to_a_full_node() {
+    check_scenario(&[2, 1], async |world| {
+        let machine = fill_node_without_replica(world).await;
+        world.drain_node("a2").await;
+        add_node_during_blocked_move(world, &machine).await;
+        machine.disk.set_capacity(None);
     });
 }
 
