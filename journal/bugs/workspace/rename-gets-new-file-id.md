@@ -8,3 +8,6 @@
 
 A state of 0.3.1 had no ids, and a sync filled in only those of the files that it changed, because `Base` ignores the id in comparisons. Its first whole sync now streams the tree once
 (`test_first_sync_records_the_file_ids_that_the_release_lacked`). A workspace at a tag had its ids already; only a comment denied it.
+
+Seed 20,021,980 found another way. A user moved `b` to `c` and then `a` to `b`, and a colleague saved the second rename. `sync` adopted the equal head of `b`, so the first rename became a copy.
+`sync` now keeps a path that a chain of unsaved renames has reused, unless the rename from it is saved too. Keeping only `b` moved the new id there, because the deletion of `a` was still adopted; so both stay.

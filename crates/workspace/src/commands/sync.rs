@@ -35,6 +35,7 @@ use crate::commands::sync::target::{Scope, SyncTarget, Target, TargetRequest, op
 use crate::commands::sync::verify::{find_rewound_keys, protect_lost_contents, verify_target};
 use crate::names::STATE_DIRECTORY;
 use crate::plan::collision::{Collisions, find_collisions, report_collisions};
+use crate::plan::renames::list_moved_files;
 use crate::plan::resolve::list_merged_keys;
 use crate::plan::sync::{ConflictPolicy, SyncPlanner};
 use crate::plan::{Plan, WorkingFile};
@@ -250,14 +251,23 @@ fn plan_files(
     let may_be_renamed = |file: &FileState| file.is_removed || file.source.is_some();
     let locals =
         inspect_files(&**files, advances.iter().map(|advance| (advance.key, &advance.file)));
-    let mut renames = Vec::new();
+    let (mut renames, mut chained) = (Vec::new(), Vec::new());
     if !options.is_exact {
         if advances.iter().any(|advance| may_be_renamed(&advance.file)) {
             renames = find_unsaved_renames(workspace)?;
+            chained = list_moved_files(&workspace.prefix, state)?;
         }
         if advances.iter().zip(&locals).any(|(advance, local)| may_be_moved(&advance.file, local)) {
             renames.extend(find_unrecorded_moves(workspace)?);
         }
+    }
+    // Adopting the head of a path that another file has taken would make the rename from it a copy.
+    let simple = HashSet::<_>::from_iter(&renames);
+    for (old, new) in chained.into_iter().filter(|rename| !simple.contains(rename)) {
+        let value = observe_file(&new)?.get_value();
+        let is_saved =
+            heads.get(&new).is_some_and(|heads| heads.iter().all(|h| h.base.value == value));
+        planner.renamed_keys.extend((!is_saved).then_some(old));
     }
     if !renames.is_empty() {
         let closed = advances.iter().filter(|advance| !advance.file.is_open);
@@ -266,6 +276,7 @@ fn plan_files(
             // Someone may have saved the same rename. Its paths take their heads together or not at all.
             let is_saved = heads.get(&old).is_some_and(|heads| !has_content(heads))
                 && advancing_keys.contains(&*new)
+                && !planner.renamed_keys.contains(&new)
                 && has_content(&heads[&new])
                 && {
                     let value = observe_file(&new)?.get_value();

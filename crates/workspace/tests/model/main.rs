@@ -133,7 +133,7 @@ fn seeds_that_once_failed_pass() {
     let seeds =
         [40_422, 6_119_644, 7_002_221, 7_007_171, 7_032_556, 7_101_834, 9_012_732, 20_021_552];
     seeds.into_iter().for_each(|seed| check_seed(seed, other_programs::create_model));
-    [41_308, 201_280].into_iter().for_each(|seed| check_seed(seed, create_model));
+    [41_308, 201_280, 20_021_980].into_iter().for_each(|seed| check_seed(seed, create_model));
 }
 
 fn check_seed(seed: u64, create_model: fn(u64) -> Model) {
