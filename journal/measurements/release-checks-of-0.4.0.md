@@ -31,6 +31,15 @@ of a branch's files. The first scrub now starts after 10 s, so `last_scrub_time`
 - One is the known issue of stale edits.
 - One failed in 3 of 6 runs at a load average above 170, since `save` found the file open for writing. Its threads write files and fork, so a child can hold the descriptor. With the write in a child process, 4 of 4 runs passed; that supports the explanation, but does not prove it.
 
+On c15ca6bf the same scripts failed, except the last, and all changed set-ups passed. Of 184 controls, 177 passed. Five of the others have the set-ups above, and the script for stale edits has no control. The seventh shows that
+`resumed_upload_saves_truncated_content` now passes only because a save without a hash is refused, which is the fix of its bug.
+
+## The installation
+
+In fresh clones, `scripts/demo`, the README's commands, `cargo install` from the path and from a `file://` URL, and `scripts/build-release` worked. Nine nodes from the archive ran as an unprivileged user with TLS, on one machine
+and with other ports; systemd and the `sysctl` steps were not run. The archive lacked the changelog, to which its manual links. A first install from git failed to compile, because it shared a target directory with an older
+checkout, whose crates Cargo took for fresh.
+
 ## The manual
 
 It had 32,374 words. The largest repetition was the layout of the index and the table of its keys, 1,000 words that module headers also have; the table already lacked a key. Only the log is needed to read a store.
