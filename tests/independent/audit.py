@@ -110,7 +110,9 @@ def audit_event(recorder: Recorder, node: Node, event: Json) -> None:
         queries.read_tag(recorder, node, event["name"], TAG_READ_KINDS[event["kind"]])
 
 
-def verify_versions(recorder: Recorder, node: Node, versions: list[Json]) -> None:
+def verify_versions(
+    recorder: Recorder, node: Node, versions: list[Json], retry_count: int = 2
+) -> None:
     """Records what this site rebuilds from its own disks; a read may be served by another site."""
     entries = [{"path": version["path"], "id": version["id"]} for version in versions]
     reply = recorder.send_request(node, "POST", "/v1/verify", {"versions": entries})
@@ -123,3 +125,6 @@ def verify_versions(recorder: Recorder, node: Node, versions: list[Json]) -> Non
     hashes = [[version_id, content["hash"]] for version_id, content in contents]
     depths = [content["depth"] for _, content in contents]
     recorder.record_reply(reply, "verify", hashes=hashes, depths=depths)
+    # A broken connection says nothing about the contents. It stays in the record.
+    if reply.status == 0 and retry_count:
+        verify_versions(recorder, node, versions, retry_count - 1)
