@@ -127,6 +127,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Figures of 0.3.0 beside the release 49ab8a7](measurements/figures-of-0.3.0.md)
 - [Figures of commit 748b64b](measurements/figures-of-748b64b.md)
 - [Five million files and fifty branches](measurements/five-million-files.md)
+- [The independent check of 0.4.0](measurements/independent-check-of-0.4.0.md)
 - [Independent check of branches, one rebuild, access rules and mounts](measurements/independent-check-of-branches-and-one-rebuild.md)
 - [The second tester's report on format 3, the scheduler and the cache](measurements/independent-check-of-format-3-final.md)
 - [The independent check of catalog format 3, the scheduler and the cache](measurements/independent-check-of-format-3.md)
