@@ -27,7 +27,7 @@ No run lost an acknowledged version or gave a wrong answer. Only one of the eigh
 | **2512** | `024cfa09` | 5 | 111,093 | 8,490 | 0 | 27 s | none |
 
 The last three ran after the freeze, and together had all 14 kinds of fault. Seed 2512 was chosen for the four kinds that the other two had not reached. **They precede `2e3ec9c4`, `f09e8e32` and every later fix**, which nothing independent has checked.
-They had 506 steps of projects, 398 mounted trees, 3,817 probes of rights, 867 purges, 307 revocations, 149 kills of proxies and 72 of mounts. Each of their six erasures at every site was recovered whole, with 165 to 388 MB from parity.
+They had 655 steps of projects, 528 mounted trees, 3,817 probes of rights, 867 purges, 307 revocations, 149 kills of proxies and 72 of mounts. Each of their six erasures at every site was recovered whole, with 165 to 388 MB from parity.
 Availability is checked only while no other site is repairing a disk fault, which left 6 intervals in those runs.
 
 On [nine machines](power-loss-check-of-0.4.0.md), at `73cc7802`, the load ran through 12 power losses, two partitions and an erased site: 313,320 replies and 41,833 versions. No error was late, and the nodes' median lag of parity was 7 to 10 s.
