@@ -10,6 +10,7 @@ use deltastore_model::{
     ChangeId, ChangeRecord, FilePath, Layout, LogHead, Partition, Stamp, VersionId,
 };
 use deltastore_runtime::MESSAGE_BYTES_MAX;
+use deltastore_runtime::progress::report_progress;
 use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::{Applied, Catalog};
 use futures::TryFutureExt;
@@ -21,6 +22,9 @@ use crate::terms::Receipt;
 
 const FETCH_ID_COUNT_MAX: usize = 8192;
 const ANCESTOR_COUNT_MAX: usize = 4096;
+/// Pulls of more ancestors run one at a time. After a gap in a busy depot, changes of several files make
+/// nearly the whole gap an ancestor of each commit, and every commit would fetch and apply all of it.
+const CONCURRENT_ANCESTOR_COUNT_MAX: usize = 8;
 /// The size from which orphans wait no longer for their parents, which are then fetched.
 const ORPHAN_BYTES_MAX: usize = 4 << 20;
 /// The changes that one job applies. A throttled one takes about a millisecond.
@@ -348,6 +352,11 @@ impl Replicator {
             keys.iter().for_each(|key| _ = present_ids.remove(&key.id));
             let mut records = Vec::new();
             if present_ids.is_empty() {
+                if ancestor_count > CONCURRENT_ANCESTOR_COUNT_MAX {
+                    // From its first progress, a pull needs `fetch_lock`.
+                    report_progress();
+                    tokio::task::yield_now().await;
+                }
                 match self.fetch_changes(view, log, &keys, ancestor_count, source).await? {
                     Ok(fetched) => records.extend(fetched.into_iter().rev()),
                     Err(branch) => return Ok(Some(branch)),

@@ -29,7 +29,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use deltastore_model::{ErrorCode, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_ms};
-use deltastore_simulation::request_kind::{COMMIT, FETCH_CHANGES, REPLICATE};
+use deltastore_simulation::request_kind::{
+    CAST_LOG_VOTE, COMMIT, FETCH_CHANGES, GET_ROOTS, LEARN_LOG, REPLICATE,
+};
 use deltastore_simulation::{Envelope, IntentEntry, NetworkFaults, World};
 use tokio::time::sleep;
 
@@ -394,6 +396,27 @@ async fn count_fetches(world: &World, site: &'static str, action: impl Future) -
     });
     action.await;
     fetch_count.load(Ordering::Relaxed)
+}
+
+/// Each commit used to fetch and apply the whole gap, so a replica of a busy depot never caught up.
+#[test]
+fn concurrent_commits_fetch_a_gap_once() {
+    const SAVE_COUNT: usize = 12;
+    const REPAIR_KINDS: [u8; 3] = [GET_ROOTS, CAST_LOG_VOTE, LEARN_LOG];
+    check_scenario(&[1, 1, 1], async |world| {
+        let isolation = isolate_site(world, "c");
+        let _deliveries = world.block_messages(|message| {
+            message.request_kind == REPLICATE && !message.is_reply && *message.receiver.site == *"c"
+        });
+        let head = save_merges(world, "a1", 30).await;
+        let intents = [(); SAVE_COUNT].map(|()| create_intent(world, Some(&head), draw_bytes(8)));
+        // Without anti-entropy and the depot log, only the commits close the gap.
+        let _others = world.block_messages(|message| REPAIR_KINDS.contains(&message.request_kind));
+        drop(isolation);
+        let saves = intents.iter().map(|intent| retry_save(world, "c1", intent));
+        let fetch_count = count_fetches(world, "c", futures::future::join_all(saves)).await;
+        assert!(fetch_count < 4 * SAVE_COUNT, "fetch_count={fetch_count}");
+    });
 }
 
 /// Ancestors that arrived in breadth-first order used to cost one round trip for each merge.
