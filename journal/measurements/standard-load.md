@@ -123,3 +123,44 @@ Only the new build's run without a fault had idle waits, of at most 70 s. Cells 
 - A paused node now costs no more than the noise between runs. In each run with a kill, the worst save coincides with the node's restart, not with its death.
 - The host delayed the virtual CPUs of the first run with a kill for 86 s, and those of the other two for under 5 s.
 - The backlog grew to 156 to 206 items while the node was away. Its drain was not measured.
+
+## With the check for stale edits
+
+Until `484dc900` the artists passed `--trust-parents`, so all figures above lack the default's check for stale edits. Now they save with the defaults, and repeat a refused save with that option; 0 to 7 saves of a run are refused.
+All runs below are release builds on an idle machine, with `--duration-s 55` and assets of seed 91. Cells are the p50, p90, p99 and maximum of wait / limit. One run has 232 to 250 saves, so its p99 is the third worst.
+
+**The option had hidden half of the tail, and a bug.** The p99 of saves rose from 1.6 to over 3, and a change of eight files and 155 MB took 2.4 to 3.0 s.
+In five of five runs of seed 1, a save failed with `No such file or directory`, because a download of the check had evicted a compared version from the cache. Short runs on a busy machine did not reproduce it.
+
+Each change against its parent, alternately:
+
+| change | seeds | before | after |
+|---|---|---|---|
+| a parallel and cheaper check (`bd5bd870`, timed before its rebase): saves | 1 and 3, merged | 0.88, 1.37, 3.12, 5.39 | 0.86, 1.26, 2.02, 2.96 |
+| syncs | | 0.47, 0.96, 2.01, 2.80 | 0.47, 0.86, 1.50, 1.95 |
+| requests that are independent of a returning owner (`73cc7802` to `b17843be`), with a kill: the worst replayed save after the return | 2; 3 | 16.6; 1.8 | 7.2; 1.5 |
+| the worst replayed read | | 1.9; 3.4 | 1.2; 1.3 |
+| the worst `save`, without the cheaper check | | 5.2; 6.7 | 5.5; 8.3 |
+| `f06ad0cb` to `f6bf5c63` with the check's concurrent downloads, one run: saves | 1 | 0.87, 1.23, 2.18, 3.33 | 0.85, 1.22, 2.13, 2.64 |
+| CPU ms/MB from idle to idle (of it after the load); that range skips the recompression of small contents beside large ones | | 17.05 (4.81) | 15.42 (3.36) |
+| stored kB/MB | | 56.8 | 56.5 |
+| the same build with client caches of 20 GiB in place of 512 MiB: saves | 1 | | 0.85, 1.16, 2.10, 2.78 |
+
+The larger cache helps only edits above 100 MB, whose worst fell from 1.93 to 1.33. The hedged uploads and the polls of one round were not timed by themselves.
+
+### What spare copies, parity and recompression cost
+
+`484dc900`, seed 1, one run each, from idle to idle. The default was the machine's first run, and the host delayed its virtual CPUs for 35 s against 2 to 5 s. `f06ad0cb` took 17.05 with the defaults, so the differences are upper bounds.
+
+| | default | `spare_bytes_max=0` | `parity_interval_s=0` | `recompresses=false` |
+|---|--:|--:|--:|--:|
+| CPU ms/MB (after the load) | 18.7 (5.3) | 15.8 (4.8) | 15.9 (4.5) | 15.4 (3.2) |
+| stored kB/MB | 58.0 | 57.8 | 57.2 | 57.6 |
+| peak of the nodes' directories, GiB | 36.2 | 22.2 | 27.5 | 36.0 |
+| p99 of saves; syncs | 3.6; 1.9 | 3.3; 1.6 | 3.8; 1.9 | 3.3; 1.5 |
+
+The directories of 0.3.1 peak at 14 GiB. Spare copies and parity explain the rest, and neither shows in the tail.
+At twice the load (40 s, 1,093 MB/s), saves had 1.65, 3.16, 9.6, 27.9 and syncs 1.80, 5.04, 12.9, 18.0. Even a bisection step without a file took 1 s, so the clients' eight cores are a suspect; that was not isolated.
+
+0.3.1 with a fault, seed 1: saves 1.08, 2.11, 3.64, 4.55 with a kill and 1.02, 1.87, 4.77, 13.5 with a pause; syncs 0.62, 1.30, 2.26, 2.45 and 0.65, 1.59, 2.29, 3.82.
+It turns a suspected edit into a second head, so its artists still pass `--trust-parents`, which favours it.
