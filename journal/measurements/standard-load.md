@@ -164,3 +164,48 @@ At twice the load (40 s, 1,093 MB/s), saves had 1.65, 3.16, 9.6, 27.9 and syncs 
 
 0.3.1 with a fault, seed 1: saves 1.08, 2.11, 3.64, 4.55 with a kill and 1.02, 1.87, 4.77, 13.5 with a pause; syncs 0.62, 1.30, 2.26, 2.45 and 0.65, 1.59, 2.29, 3.82.
 It turns a suspected edit into a second head, so its artists still pass `--trust-parents`, which favours it.
+
+## The release: 0.4.0 against 0.3.1
+
+`c15ca6bf` and `21674545` alternately, 0.3.1 first, `--duration-s 85 --idle-timeout-s 1`, seeds 1 to 3, assets of the new seed 113. No command failed, and no run was discarded.
+The machine ran nothing else, but its host delayed the virtual CPUs for 169, 45 and 54 s in the runs of 0.3.1, and for 150, 54 and 59 s in the others; most runs above had under 8 s. 25 of the 1,088 saves were refused as stale and repeated.
+
+| | count | 0.3.1: p50, p90, p99, maximum | 0.4.0 | p99 by seed: 0.3.1 | 0.4.0 |
+|---|--:|---|---|---|---|
+| all saves | 1,088 | 1.04, 1.96, 4.60, 8.52 | 0.92, 1.34, 2.23, 4.33 | 5.25; 3.23; 4.26 | 2.72; 1.86; 2.39 |
+| edits below 0.1 MB | 300 | 0.96, 1.43, 2.58, 7.95 | 0.88, 1.08, 1.48, 1.91 | | |
+| below 4 MB | 262 | 1.05, 1.55, 3.94, 7.47 | 1.00, 1.40, 2.23, 2.72 | | |
+| below 100 MB | 305 | 1.17, 2.97, 5.43, 8.52 | 0.93, 1.63, 2.80, 4.33 | | |
+| larger | 66 | 0.64, 1.63, 4.60, 4.60 | 0.60, 1.06, 3.25, 3.25 | | |
+| with a first version | 155 | 1.15, 1.90, 3.32, 3.38 | 0.92, 1.26, 2.09, 2.47 | | |
+| all syncs | 1,088 | 0.59, 1.40, 2.56, 6.34 | 0.53, 0.98, 1.86, 2.59 | 3.28; 2.30; 1.99 | 2.06; 1.56; 1.59 |
+| bisection steps | 140 | 0.84, 1.79, 6.04, 6.67 | 0.56, 1.12, 1.79, 2.48 | 6.67; 2.22; 1.90 | 2.48; 1.23; 1.79 |
+| clones | 23 | 0.88, 1.37, 2.07, 2.07 | 0.83, 1.40, 2.03, 2.03 | 2.07; 1.06; 1.37 | 2.03; 1.40; 1.58 |
+| polls | 2,599 | 0.49, 1.18, 2.56, 5.17 | 0.40, 0.77, 1.45, 4.10 | 3.20; 1.96; 2.11 | 1.56; 1.09; 1.66 |
+
+| by seed | 0.3.1 | 0.4.0 |
+|---|---|---|
+| saved MB/s | 516; 396; 457 | 548; 407; 456 |
+| nodes' CPU ms/MB during the load | 33.2; 28.6; 24.8 | 13.5; 14.3; 14.1 |
+| stored kB/MB | 60.5; 67.0; 67.2 | 54.3; 63.9; 72.1 |
+| peak of the nodes' directories, GiB | 17; 16; 15 | 44; 41; 41 |
+| backlog: first, last third | 31, 26; 19, 23; 29, 26 | 25, 22; 26, 27; 27, 25 |
+
+One run each of 0.4.0 with seed 1:
+
+| | saves | syncs | bisection; clone; poll: p99 | host's delay, s |
+|---|---|---|---|--:|
+| kill, 55 s | 0.92, 1.53, 3.37, 4.56 | 0.60, 1.26, 2.32, 2.94 | 2.54; 1.66; 1.93 | 107 |
+| pause, 55 s | 0.86, 1.16, 2.23, 2.32 | 0.47, 0.83, 1.43, 1.54 | 1.85; 1.18; 1.11 | 7 |
+| twice the load, 35 s, 1,140 MB/s | 1.40, 2.63, 7.79, 20.1 | 1.33, 3.48, 6.26, 18.1 | 5.65; 2.81; 7.79 | 1 |
+
+**What stands in the way.** The slowest saves are edits of the files of 11, 28 and 1.4 MB, and changes of several files; the same saves are slow in every run of a seed, so their own work matters more than queues.
+With a kill, four of the five slowest saves start within 2 s of the node's return. At twice the load, two saves of 29 MB took 4.5 and 5 s, and the cause was not found.
+Not measured: `c15ca6bf` from idle to idle, the default duration, repeated runs with faults, and later commits.
+
+### Large trees and mounts with release builds
+
+`f6bf5c63` with the check's concurrent downloads; a million files, on tmpfs. Four jobs ran at once on disjoint groups of 6 to 10 cores of an otherwise idle machine. Five million files were not measured again.
+
+- `large-tree`: the first save took 105 s, and sent 0.77 of the stored bytes (goal 0.7). A branch at depth 10 is listed in 7.8 s. A rename of 100,000 files took 11.3 s; an earlier run had 0.80 s for the slowest lock beside it.
+- `mount`: a cold walk lists 70,000 to 86,000 files a second, and a large file is read cold at 578 to 614 MB/s. **A scattered small file takes 2.3 to 3.1 ms cold**, ten times as long as one in turn.
