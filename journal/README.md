@@ -123,6 +123,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A dead node, with real-size files](measurements/dead-node.md)
 - [The first six independent reviews](measurements/earlier-reviews.md)
 - [Thirty minutes of faults on separate machines](measurements/fault-run-on-separate-machines.md)
+- [Figures of the performance page before 0.4.0](measurements/figures-before-0.4.0.md)
 - [Figures of 0.2.0](measurements/figures-of-0.2.0.md)
 - [Figures of 0.3.0 beside the release 49ab8a7](measurements/figures-of-0.3.0.md)
 - [Figures of commit 748b64b](measurements/figures-of-748b64b.md)
@@ -138,6 +139,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Twenty million files, and one very long history](measurements/many-files.md)
 - [An independent check of merges, shelves, spare copies and parity](measurements/merge-shelves-parity-check.md)
 - [One bad node, disk or clock](measurements/one-bad-node.md)
+- [0.4.0 beside Lore, git and Git LFS](measurements/peers.md)
 - [The promises of 0.4.0 under power loss](measurements/power-loss-check-of-0.4.0.md)
 - [Exact deltas, one pass and few seeks on real-size files](measurements/real-size-deltas.md)
 - [The waits in a save, a sync and a clone of real-size files](measurements/real-size-transfers.md)
