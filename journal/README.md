@@ -128,6 +128,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Figures of 0.3.0 beside the release 49ab8a7](measurements/figures-of-0.3.0.md)
 - [Figures of commit 748b64b](measurements/figures-of-748b64b.md)
 - [Five million files and fifty branches](measurements/five-million-files.md)
+- [The target at full size, for 0.4.0](measurements/full-size-of-0.4.0.md)
 - [The independent check of 0.4.0](measurements/independent-check-of-0.4.0.md)
 - [Independent check of branches, one rebuild, access rules and mounts](measurements/independent-check-of-branches-and-one-rebuild.md)
 - [The second tester's report on format 3, the scheduler and the cache](measurements/independent-check-of-format-3-final.md)
@@ -342,6 +343,10 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Repeating a purge erased the versions that were saved since](bugs/purge/repeated-purge-erases-later-versions.md)
 - [Repeating a purge erased versions that it had never selected](bugs/purge/repeated-purge-erases-unselected-versions.md)
 - [`--undo-purge` failed for one version that the backup never had](bugs/purge/undo-purge-partial.md)
+
+### replication
+
+- [A replica that resumed in a busy depot never caught up](bugs/replication/resumed-replica-never-catches-up.md)
 
 ### requests
 

@@ -40,7 +40,7 @@ The changes were measured only together.
 
 In a run at full size, overloaded by a slow build, a replica resumed after 52 s, and its site then failed saves and locks for 90 s. I suspected its catch-up of contents. But for the first half minute two or three of its cores were idle,
 requests without an await took 0 ms, and every await took about 2 s. A commit applies its change on an async thread, and that step took 23 ms at the median in place of 0.1. Scaled from the traced share of the saves, it occupied 8.4 threads of 8.
-The step's only wait is for the catalog's writer, which the catch-up uses too. It now leaves the async threads whenever that lock is held. **Its effect was not measured**, and the traces do not show which writer held the lock for so long.
+The step's only wait is for the catalog's writer, which the catch-up uses too. It now leaves the async threads whenever that lock is held. That did not end the stall, whose [cause](../bugs/replication/resumed-replica-never-catches-up.md) was repeated work.
 
 ## Options that were not taken
 
