@@ -431,6 +431,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The simulation's wait for a clean scrub could time out without damage](bugs/storage/scrub-wait-exceeds-timeout.md)
 - [A scrub cycle that skipped an item counted as complete](bugs/storage/skipped-scrub-item.md)
 - [A stalled append wrote into a later upload with its id](bugs/storage/stalled-append.md)
+- [A stripe keeps a member of a removed node](bugs/storage/stripe-keeps-removed-node.md)
 - [A node with an empty content disk refused large saves](bugs/storage/temporary-file-exceeds-data-directory.md)
 - [An unreadable page in a log's padding prevented the start](bugs/storage/unreadable-padding.md)
 - [A holder's write error refused a valid save](bugs/storage/write-error-refuses-save.md)
