@@ -42,6 +42,8 @@ struct DiskState {
     last_temporary_file: Weak<Mutex<FileState>>,
     capacity_bytes: Option<u64>,
     failing_sync_count: u32,
+    /// The mutating calls that fail, counted from the next one.
+    failing_operations: std::ops::Range<u64>,
     fails_writes: bool,
     abandons_unreadable_tail: bool,
     /// Set while syncs are suspended, and notified when they resume.
@@ -69,8 +71,19 @@ impl DiskState {
         }
     }
 
-    /// Counts one mutating call, and crashes instead of it if a crash is scheduled for it.
+    /// Counts one mutating call, and returns the error or crashes as scheduled for it.
     fn begin_operation(&mut self) -> io::Result<()> {
+        self.check_scheduled_crash()?;
+        if self.take_scheduled_error() { Err(io::Error::from_raw_os_error(EIO)) } else { Ok(()) }
+    }
+
+    fn take_scheduled_error(&mut self) -> bool {
+        let std::ops::Range { start, end } = self.failing_operations;
+        self.failing_operations = start.saturating_sub(1)..end.saturating_sub(1);
+        start == 0 && end > 0
+    }
+
+    fn check_scheduled_crash(&mut self) -> io::Result<()> {
         match &mut self.operations_until_crash {
             Some(0) => {
                 self.crash();
@@ -129,6 +142,7 @@ impl MemoryDisk {
             last_temporary_file: Weak::new(),
             capacity_bytes: None,
             failing_sync_count: 0,
+            failing_operations: 0..0,
             fails_writes: false,
             abandons_unreadable_tail: false,
             sync_resumption: None,
@@ -270,7 +284,18 @@ impl MemoryDisk {
         self.state.lock().get_used_bytes()
     }
 
-    /// Makes the next `sync_count` file syncs fail. Their writes stay readable until
+    /// Makes the mutating calls with these `indexes` fail with `EIO`; the next has index 0. They are
+    /// writes, truncations, syncs, creations, renames and removals.
+    pub fn fail_operations(&self, indexes: std::ops::Range<u64>) {
+        self.state.lock().failing_operations = indexes;
+    }
+
+    /// Returns whether a call that `fail_operations` has selected is still to come.
+    pub fn has_scheduled_error(&self) -> bool {
+        !self.state.lock().failing_operations.is_empty()
+    }
+
+    /// Makes the next `sync_count` file syncs fail with `EIO`. Their writes stay readable until
     /// `evict_cache` or a crash, and no later sync makes them durable.
     pub fn fail_syncs(&self, sync_count: u32) {
         self.state.lock().failing_sync_count = sync_count;
@@ -448,11 +473,11 @@ impl DiskFile for MemoryFile {
         while let Some(resumption) = state.sync_resumption.clone() {
             resumption.wait(&mut state);
         }
-        state.begin_operation()?;
-        if state.failing_sync_count > 0 {
-            state.failing_sync_count -= 1;
+        state.check_scheduled_crash()?;
+        if state.take_scheduled_error() || state.failing_sync_count > 0 {
+            state.failing_sync_count = state.failing_sync_count.saturating_sub(1);
             self.inode.lock().fail_sync(&mut state.random);
-            return Err(io::Error::other("simulated fsync failure"));
+            return Err(io::Error::from_raw_os_error(EIO));
         }
         self.inode.lock().sync();
         Ok(())

@@ -66,6 +66,19 @@ impl DiskSet {
         Ok(contents)
     }
 
+    /// Like `list_contents`, without those whose damage was dismissed. The drop removes these without
+    /// another copy, so each must fail to rebuild once more.
+    pub fn list_handoff_contents(&self, key: StorageKey) -> Outcome<Vec<ContentInfo>> {
+        let mut contents = self.list_contents(key)?;
+        for hash in contents.iter().map(|info| info.content.hash) {
+            if self.is_damage_dismissed(key, hash) {
+                self.confirm_damage(key, hash)?;
+            }
+        }
+        contents.retain(|info| !self.is_damage_dismissed(key, info.content.hash));
+        Ok(contents)
+    }
+
     /// Returns up to `limit` of the last contents of `key`, with the newest of each disk first.
     pub fn list_recent_hashes(&self, key: StorageKey, limit: usize) -> Outcome<Vec<ContentHash>> {
         let lists = self.access_all(|store| store.list_recent_hashes(key, limit))?;
@@ -108,6 +121,15 @@ impl DiskSet {
     /// Returns up to `limit` damaged contents of each disk.
     pub fn list_damaged(&self, limit: usize) -> Vec<(StorageKey, Content)> {
         self.disks.iter().flat_map(|disk| disk.store.list_damaged(limit)).collect()
+    }
+
+    /// Rebuilds each copy of a content that counts as damaged, and unmarks those that are intact.
+    pub fn confirm_damage(&self, key: StorageKey, hash: ContentHash) -> Outcome<()> {
+        let confirm = |store: &ContentStore| match store.may_rebuild(key, hash)? {
+            true => Ok(()),
+            false => store.confirm_damage(key, hash),
+        };
+        self.access_all(confirm).map(drop)
     }
 
     pub fn dismiss_damage(&self, key: StorageKey, hash: ContentHash) {

@@ -75,6 +75,18 @@ impl DamageRepair {
         }
     }
 
+    /// Returns whether a rebuild shows that a content is still damaged. A read error may have ended.
+    async fn is_still_damaged(&self, (key, hash): ContentId) -> bool {
+        let confirm = move |set: &DiskSet| {
+            set.confirm_damage(key, hash)?;
+            let is_damaged = |store: &ContentStore| {
+                Ok(store.has_record(key, hash)? && !store.may_rebuild(key, hash)?)
+            };
+            Outcome::Ok(set.access_all(is_damaged)?.contains(&true))
+        };
+        self.executor.run_job(&self.store.get_set(), false, confirm).await.unwrap_or(false)
+    }
+
     /// Queues the dependants of a damaged content that is intact on another disk. They still rely
     /// on the damaged copy, and the catalog does not name those of failed saves.
     async fn queue_dependants(&self, (key, hash): ContentId) -> Outcome<()> {
@@ -130,7 +142,8 @@ impl Worker for DamageWorker {
             let time = earlier_times.get(&name.get_id()).copied().unwrap_or_else(Instant::now);
             let is_new = !earlier_times.contains_key(&name.get_id());
             self.damage.detected_count.fetch_add(is_new.into(), Ordering::Relaxed);
-            if time.elapsed() < REPAIR_TIMEOUT {
+            if time.elapsed() < REPAIR_TIMEOUT || !self.damage.is_still_damaged(name.get_id()).await
+            {
                 self.queue_times.insert(name.get_id(), time);
                 self.damage.missing.add_content(name, None);
             } else {

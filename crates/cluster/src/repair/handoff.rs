@@ -201,9 +201,8 @@ impl Handoff {
         // Any acknowledgement of this key from here on cancels the drop.
         let tickets = set.begin_drop(key);
         self.terms.record_possible_loss();
-        let mut contents =
-            self.executor.run_job(&set, false, move |set| set.list_contents(key)).await?;
-        contents.retain(|info| !set.is_damage_dismissed(key, info.content.hash));
+        let contents =
+            self.executor.run_job(&set, false, move |set| set.list_handoff_contents(key)).await?;
         let mut parent = None;
         for batch in contents.chunks(BATCH_LENGTH_MAX) {
             let create_name = |info: &deltastore_store::ContentInfo| ContentName {

@@ -120,3 +120,20 @@ fn verification_ends_in_time_although_no_node_of_a_site_answers_it() {
         assert_eq!(sites.unwrap(), ["b".into()]);
     });
 }
+
+#[test]
+fn content_whose_read_error_has_ended_is_not_given_up() {
+    check_scenario(&[1, 1], async |world| {
+        let machine = disable_scrubber(world).await;
+        let (versions, _) = save_history(world, "a1", 1).await;
+        let names = machine.disk.mount().list_files().unwrap();
+        let name = names.into_iter().find(|name| name.ends_with(".large")).unwrap();
+        let _isolation = isolate_site(world, "a");
+        machine.disk.set_unreadable_range(&name, 5000..5512);
+        assert!(world.read_version(&machine, versions[0].id).await.is_err());
+        machine.disk.clear_unreadable_ranges();
+        sleep_ms(40_000).await;
+        assert_eq!(machine.get_status().unwrap().damaged_count, 0);
+        world.read_version(&machine, versions[0].id).await.unwrap();
+    });
+}

@@ -115,6 +115,19 @@ impl StoredChain {
         Ok(Chain::new(links, None)?)
     }
 
+    /// Rebuilds the content without the caches, and checks its hash. Writes nothing.
+    pub fn check_hash(&self) -> Result<()> {
+        let actual = compute_hash(&self.fold_links(None, 0)?)?;
+        check_rebuilt_hash(actual.into(), self.get_content(0).hash)
+    }
+
+    fn is_rebuildable(&self) -> Result<bool> {
+        match self.check_hash().and_then(|()| Ok(self.encodings[0].verify_checksums()?)) {
+            Err(error) if is_damage(&error) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
     /// Returns a view of the content of a link, which may decode `work_bytes_max`.
     pub fn open_view(&self, link_index: usize, work_bytes_max: u64) -> Result<Arc<dyn ReadAt>> {
         if let (0, Some(head)) = (link_index, &self.head) {
@@ -153,8 +166,11 @@ pub fn check_rebuilt_hash(actual: ContentHash, expected: ContentHash) -> Result<
 impl ContentStore {
     /// Loads the chain of a content from the disk and calls `operation` with it.
     ///
-    /// If either step meets damage, the damage is recorded and the error is `Corrupt`. If a repair,
-    /// a drop or a compaction has changed the chain meanwhile, both steps are repeated instead.
+    /// If the stored chain is damaged, that is recorded and the error is `Corrupt`. If a repair, a
+    /// drop or a compaction has changed the chain meanwhile, both steps are repeated instead.
+    ///
+    /// `operation` may also write, and read what it wrote. So its error is only a reason to check the
+    /// chain, and becomes an `Io` that is no damage if the chain is intact.
     pub(super) fn use_chain<T>(
         &self,
         key: StorageKey,
@@ -164,14 +180,22 @@ impl ContentStore {
         for _ in 0..ATTEMPT_COUNT_MAX {
             let mut chain = StoredChain::create_empty(self.storage.get_epoch());
             self.find_entries(key, hash, &mut chain.entries)?;
-            match self.load_links(&mut chain).and_then(|()| operation(&chain)) {
-                Err(error) if is_damage(&error) => {
-                    if self.record_damage(&chain.entries, chain.epoch)? {
-                        let message = format!("hash={hash}: {error}");
-                        return Err(StoreError::Corrupt(message));
-                    }
-                }
+            let loaded = self.load_links(&mut chain);
+            let is_loaded = loaded.is_ok();
+            let error = match loaded.and_then(|()| operation(&chain)) {
+                Err(error) if is_damage(&error) => error,
                 result => return result,
+            };
+            let link_indexes = self.find_damaged_links(&chain.entries)?;
+            if is_loaded && link_indexes.is_empty() && chain.is_rebuildable()? {
+                if matches!(error, StoreError::Corrupt(_)) {
+                    // The wrong bytes may have come from the cache.
+                    self.evict_key(key);
+                }
+                return Err(io::Error::other(format!("hash={hash} is intact, but {error}")).into());
+            }
+            if self.record_damage(&chain, &link_indexes)? {
+                return Err(StoreError::Corrupt(format!("hash={hash}: {error}")));
             }
         }
         Err(create_contention_error())
@@ -235,11 +259,11 @@ impl ContentStore {
 
     /// After a failure in which `chain` was only the base: returns whether it was the cause.
     pub(super) fn diagnose_base_chain(&self, chain: &StoredChain) -> Result<bool> {
-        let is_damaged = !self.find_damaged_links(&chain.entries)?.is_empty();
-        if is_damaged {
-            self.record_damage(&chain.entries, chain.epoch)?;
+        let link_indexes = self.find_damaged_links(&chain.entries)?;
+        if !link_indexes.is_empty() {
+            self.record_damage(chain, &link_indexes)?;
         }
-        Ok(is_damaged)
+        Ok(!link_indexes.is_empty())
     }
 
     /// Follows the bases in the index, up to a snapshot, a missing base or the depth limit.

@@ -10,6 +10,8 @@ use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use super::ContentStore;
+use super::chain::StoredChain;
+use super::damage::is_damage;
 use super::record::*;
 use crate::log::{Record, ScanItem};
 use crate::{Result, StoreError};
@@ -24,11 +26,15 @@ const ACTIVE_GARBAGE_DIVISOR: u64 = 256;
 const UNCOUNTED_GARBAGE_DIVISOR: u64 = 8;
 const STEP_BYTES: u64 = 4 << 20;
 const ATTACHMENT_STEP_COUNT: usize = 64;
+const ENTRY_STEP_COUNT: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct Compaction {
     /// The segment in progress and the address of its next record.
     current: Option<(Range<u64>, u64)>,
+    /// Set from the first damage in the current segment until the index was searched for its
+    /// contents: the id after which that search continues.
+    damage_cursor: Option<Option<ContentId>>,
     erasure: erasure::ErasureCursor,
     holes: holes::HoleCursor,
 }
@@ -60,6 +66,7 @@ impl ContentStore {
         let (segment, address) = match compaction.current.take() {
             Some(current) => current,
             None => {
+                compaction.damage_cursor = None;
                 let selected = self.select_segment()?;
                 let fits = selected
                     .as_ref()
@@ -88,8 +95,13 @@ impl ContentStore {
             self.storage.has_new_garbage.store(true, Ordering::SeqCst);
             return Err(StoreError::Full);
         }
-        match self.move_live_records(&segment, address)? {
+        match self.move_live_records(&segment, address, compaction)? {
             Some(next_address) => compaction.current = Some((segment, next_address)),
+            None if compaction.damage_cursor.is_some() => {
+                let after = compaction.damage_cursor.take().flatten();
+                compaction.damage_cursor = self.mark_unmoved_entries(&segment, after)?.map(Some);
+                compaction.current = Some((segment.clone(), segment.end));
+            }
             None => {
                 // This makes earlier removals final, which the discarded drop records relied on.
                 self.storage.log.remove_segment(segment.start)?;
@@ -159,7 +171,12 @@ impl ContentStore {
     }
 
     /// Returns the address to continue from, or `None` if the segment has no live record left.
-    fn move_live_records(&self, segment: &Range<u64>, start: u64) -> Result<Option<u64>> {
+    fn move_live_records(
+        &self,
+        segment: &Range<u64>,
+        start: u64,
+        compaction: &mut Compaction,
+    ) -> Result<Option<u64>> {
         let checkpoint = self.storage.index.get_checkpoint();
         for item in self.storage.log.scan(start..segment.end).with_long_reads() {
             match item? {
@@ -170,12 +187,42 @@ impl ContentStore {
                     }
                 }
                 ScanItem::Damage(_) => {
+                    compaction.damage_cursor = Some(None);
                     self.storage.lock_writer()?.append(&LogRecord::Damage, &[])?;
                 }
                 ScanItem::Gap(_) => {}
             }
         }
         Ok(None)
+    }
+
+    /// Marks the contents whose records in `segment` were too damaged to move, among a bounded number
+    /// of entries after `after`. Returns the id to continue after, or `None` after the last entry.
+    fn mark_unmoved_entries(
+        &self,
+        segment: &Range<u64>,
+        mut after: Option<ContentId>,
+    ) -> Result<Option<ContentId>> {
+        for _ in 0..ENTRY_STEP_COUNT {
+            let Some(entry) = self.storage.find_next_entry(after)? else { return Ok(None) };
+            after = Some(entry.id);
+            if segment.contains(&entry.address) {
+                self.move_or_mark_entry(entry, segment)?;
+            }
+        }
+        Ok(after)
+    }
+
+    /// Reads the record again, since a read error may have been transient.
+    fn move_or_mark_entry(&self, entry: Entry, segment: &Range<u64>) -> Result<()> {
+        match self.storage.log.read_record(entry.address) {
+            Err(error) if is_damage(&error) => {
+                let mut chain = StoredChain::create_empty(self.storage.get_epoch());
+                chain.entries.push(entry);
+                self.record_damage(&chain, &[0]).map(drop)
+            }
+            record => self.move_record(&record?, segment, self.storage.index.get_checkpoint()),
+        }
     }
 
     fn move_record(&self, stored: &Record, segment: &Range<u64>, checkpoint: u64) -> Result<()> {

@@ -10,6 +10,7 @@ use parking_lot::RwLock;
 use xxhash_rust::xxh3::Xxh3;
 
 use super::ContentStore;
+use super::chain::StoredChain;
 use super::record::{Attachment, ContentId, Entry};
 use crate::error::is_unreadable;
 use crate::{Blob, Result, StoreError};
@@ -132,6 +133,7 @@ fn get_key_range(key: StorageKey) -> RangeInclusive<ContentId> {
 
 /// Returns whether `error`, from reading a record that the index names, means that its bytes are
 /// wrong or gone. Other errors, such as a lack of file descriptors, must not start a repair.
+/// A failed write can have the same error, so it proves nothing after a step that also writes.
 pub fn is_damage(error: &StoreError) -> bool {
     match error {
         StoreError::Corrupt(_) | StoreError::NotFound => true,
@@ -197,10 +199,14 @@ impl ContentStore {
         Ok(link_indexes)
     }
 
-    /// Records why the chain `entries` (target first), read in `epoch`, failed to rebuild. Returns
+    /// Records that `chain` failed to rebuild, given the result of `find_damaged_links`. Returns
     /// false if the chain has changed since, so that the failure says nothing about the store.
-    pub(super) fn record_damage(&self, entries: &[Entry], epoch: u64) -> Result<bool> {
-        let link_indexes = self.find_damaged_links(entries)?;
+    pub(super) fn record_damage(
+        &self,
+        chain: &StoredChain,
+        link_indexes: &[usize],
+    ) -> Result<bool> {
+        let (entries, epoch) = (&chain.entries, chain.epoch);
         // The lock keeps a repair from running between the comparison and the marks.
         let writer = self.storage.lock_writer()?;
         if self.storage.get_epoch() != epoch {

@@ -51,7 +51,12 @@ impl ContentStore {
             drop(writer);
             for hash in dependants {
                 match self.use_chain(key, hash, |chain| self.rebase_content(chain, &ids)) {
-                    Err(StoreError::Corrupt(_)) => _ = damaged_hashes.insert(hash),
+                    // The dependant may need none of the damaged bytes. Its next attempt avoids them.
+                    Err(StoreError::Corrupt(_)) => match self.verify_stored(key, hash) {
+                        Err(StoreError::Corrupt(_)) => _ = damaged_hashes.insert(hash),
+                        Ok(_) | Err(StoreError::NotFound) => {}
+                        Err(error) => return Err(error),
+                    },
                     Err(StoreError::NotFound) => {}
                     result => result?,
                 }
@@ -79,15 +84,18 @@ impl ContentStore {
         Ok(entries.map(|entry| entry.get_content().hash).collect())
     }
 
-    /// Stores the content of `chain` on its nearest link outside `ids`, or as a snapshot. If the
-    /// store changes meanwhile, the caller finds the content among the dependants again.
+    /// Stores the content of `chain` on its nearest intact link outside `ids`, or as a snapshot. If
+    /// the store changes meanwhile, the caller finds the content among the dependants again.
     fn rebase_content(&self, chain: &StoredChain, ids: &Ids) -> Result<()> {
         let entry = &chain.entries[0];
         let source = self.open_link_content(chain, 0)?;
         let (id, content, work_bytes_max) = (entry.id, entry.get_content(), u64::MAX);
         let target = Target { id, content, source, bytes: None, signature: None, work_bytes_max };
         let mut bases = (1..chain.entries.len()).map(|link_index| Base { chain, link_index });
-        let base = bases.find(|base| !ids.contains(&chain.entries[base.link_index].id));
+        let base = bases.find(|base| {
+            let links = &chain.entries[base.link_index..];
+            !ids.contains(&links[0].id) && !links.iter().any(|link| self.damage.contains(link.id))
+        });
         let (staged, _) = self.encode_target(&target, base, &self.get_encode_options())?;
         self.rewritten_bytes.fetch_add(staged.blob.get_length(), Ordering::Relaxed);
         let previous = Some(entry.get_index_value());

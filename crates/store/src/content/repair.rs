@@ -8,6 +8,7 @@ use deltastore_model::{ContentHash, StorageKey};
 
 use super::ContentStore;
 use super::chain::StoredChain;
+use super::damage::is_damage;
 use super::record::{ContentId, Entry, IndexValue};
 use super::staging::{Base, Precondition, StagedEncoding, Target};
 use crate::{Result, StoreError};
@@ -80,6 +81,15 @@ impl ContentStore {
         }
     }
 
+    fn is_base_usable(&self, chain: &StoredChain) -> Result<bool> {
+        let (key, hash) = (chain.entries[0].id.key, chain.get_content(0).hash);
+        let check = |chain: &StoredChain| self.check_links(chain).and_then(|()| chain.check_hash());
+        match self.use_chain(key, hash, check) {
+            Err(StoreError::Corrupt(_) | StoreError::NotFound) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
     /// Stores the damaged `target` as a delta against its previous base, or else as `parent_delta`.
     /// Returns the result of `publish_encoding`, or `None` if neither base is valid and intact.
     pub(super) fn repair_as_delta(
@@ -99,16 +109,16 @@ impl ContentStore {
             .filter(|delta| delta.base.is_some_and(|base| is_valid_base(&entry, base.chain)));
         let parent_hash = parent_delta.as_ref().and_then(|delta| delta.get_encoded().base);
         let base_hash = self.get_stored_base(target.id.key, target.content.hash)?;
-        if let Some(base_hash) = base_hash.filter(|_| base_hash != parent_hash) {
-            let result = self.use_chain(target.id.key, base_hash, |chain| {
-                if !is_valid_base(&entry, chain) || self.has_damaged_link(chain) {
-                    return Ok(None);
-                }
-                let base = Some(Base { chain, link_index: 0 });
-                publish(self.encode_target(target, base, &self.get_encode_options())?.0)
-            });
-            if !matches!(result, Ok(None) | Err(StoreError::Corrupt(_) | StoreError::NotFound)) {
-                return result;
+        if let Some(base_hash) = base_hash.filter(|_| base_hash != parent_hash)
+            && let Some(chain) = &self.load_base_chain(target.id.key, base_hash)?
+            && is_valid_base(&entry, chain)
+        {
+            let base = Some(Base { chain, link_index: 0 });
+            let encoded = self.encode_target(target, base, &self.get_encode_options());
+            match encoded.and_then(|(delta, _)| publish(delta)) {
+                // Also a base whose links are intact may fail to rebuild.
+                Err(error) if is_damage(&error) && !self.is_base_usable(chain)? => {}
+                result => return result,
             }
         }
         parent_delta.map_or(Ok(None), publish)

@@ -19,3 +19,4 @@ mod recovery;
 mod scale;
 mod support;
 mod tokens;
+mod write_errors;

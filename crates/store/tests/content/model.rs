@@ -31,6 +31,9 @@ struct Simulation {
     versions: Vec<Vec<u8>>,
     /// The state after each write since the last sync, which is the first. A crash keeps one.
     states: Vec<State>,
+    /// The items that may have a tombstone.
+    purged_items: BTreeSet<Item>,
+    allows_flips: bool,
     crash_count: u64,
     is_disk_limited: bool,
     is_fsync_failing: bool,
@@ -39,7 +42,7 @@ struct Simulation {
 }
 
 impl Simulation {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, allows_flips: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let options = ContentOptions {
             cache: ContentCache::new([0, 20_000, MIB][rng.usize(..3)]),
@@ -54,6 +57,8 @@ impl Simulation {
             store: Fixture::with_options(seed, options),
             versions: Vec::new(),
             states: vec![State::default()],
+            purged_items: BTreeSet::new(),
+            allows_flips,
             crash_count: 0,
             is_disk_limited: false,
             is_fsync_failing: false,
@@ -99,6 +104,9 @@ impl Simulation {
             self.versions.push(bytes.clone());
             self.versions.len() - 1
         });
+        if self.purged_items.contains(&(key, index)) {
+            return Ok(());
+        }
         let base = parent.as_deref().filter(|_| held.contains(&parent_index.unwrap()));
         let encoded = create_encoded_request(key, encode_content(base, &bytes), &bytes);
         let input_kind = self.rng.u8(..3);
@@ -111,6 +119,21 @@ impl Simulation {
             inserted.map(|inserted| assert_eq!(inserted.content.hash, compute_hash(&bytes)))
         };
         self.apply_write(|state| _ = state.items.insert((key, index)), insert)
+    }
+
+    fn purge_version(&mut self) -> Result<()> {
+        let items = self.get_state().items.clone();
+        // A flip may revive a purged content, whose tombstone then refuses its repair.
+        let Some(item @ (key, index)) = self.rng.choice(items).filter(|_| !self.allows_flips)
+        else {
+            return Ok(());
+        };
+        let hash = compute_hash(&self.versions[index]);
+        self.purged_items.insert(item);
+        let purge = |store: &Fixture| store.purge_contents(key, &[hash]);
+        self.apply_write(|state| _ = state.items.remove(&item), purge)?;
+        while self.store.erase_purged_bytes()? {}
+        Ok(())
     }
 
     fn run_operation(&mut self) -> Result<()> {
@@ -132,6 +155,7 @@ impl Simulation {
             }
             74..88 => _ = self.store.maintain()?,
             88..91 => _ = self.store.recompress(4_000)?,
+            91..94 => self.purge_version()?,
             _ => {
                 let items = self.get_state().items.clone();
                 if let Some((key, index)) = self.rng.choice(items) {
@@ -142,7 +166,7 @@ impl Simulation {
         Ok(())
     }
 
-    fn inject_fault(&mut self, allows_flips: bool) {
+    fn inject_fault(&mut self) {
         let disk = &self.store.disk;
         match self.rng.u8(..100) {
             0..2 => disk.schedule_crash(self.rng.u64(..8)),
@@ -159,7 +183,12 @@ impl Simulation {
                 disk.set_capacity(None);
                 self.is_disk_limited = false;
             }
-            16 if allows_flips => self.flip_and_repair(),
+            16 if self.allows_flips => self.flip_and_repair(),
+            17..20 => {
+                let index = self.rng.u64(..12);
+                disk.fail_operations(index..index + 1);
+                self.is_fsync_failing = true;
+            }
             _ => {}
         }
     }
@@ -173,6 +202,7 @@ impl Simulation {
             disk.close_handles()
         }
         disk.fail_syncs(0);
+        disk.fail_operations(0..0);
         disk.set_capacity(None);
         // A scheduled crash may also hit the recovery.
         while let Err(error) = self.store.reopen() {
@@ -273,13 +303,17 @@ impl Simulation {
         self.resolve_state();
     }
 
-    fn run_step(&mut self, allows_flips: bool) {
-        self.inject_fault(allows_flips);
+    fn run_step(&mut self) {
+        self.inject_fault();
         let result = self.run_operation();
         if self.has_crashed() {
             self.restart();
             return self.resolve_state();
         }
+        assert!(
+            self.has_flipped || self.store.get_damage_count() == 0,
+            "an intact content is marked"
+        );
         match result {
             Ok(()) => {}
             Err(StoreError::Full) if self.is_disk_limited => {}
@@ -288,6 +322,7 @@ impl Simulation {
             {
                 self.is_fsync_failing = false;
                 self.store.disk.fail_syncs(0);
+                self.store.disk.fail_operations(0..0);
                 if let Err(error) = self.store.recover() {
                     assert!(self.has_crashed() || self.is_disk_limited, "recover failed: {error}");
                     self.restart();
@@ -305,8 +340,8 @@ fn run_seeds(allows_flips: bool) {
     let (start, end) = seeds.split_once("..").unwrap();
     (start.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter().for_each(|seed| {
         let result = std::panic::catch_unwind(|| {
-            let mut simulation = Simulation::new(seed);
-            (0..STEP_COUNT).for_each(|_| simulation.run_step(allows_flips));
+            let mut simulation = Simulation::new(seed, allows_flips);
+            (0..STEP_COUNT).for_each(|_| simulation.run_step());
             simulation.restart();
             simulation.resolve_state();
         });
