@@ -4,6 +4,7 @@ mod branch;
 mod changes;
 mod diff;
 pub mod merge;
+mod patch;
 mod pick;
 mod tag;
 

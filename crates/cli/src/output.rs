@@ -15,11 +15,31 @@ pub fn write_line(text: &mut String, line: &str) {
     text.push('\n');
 }
 
-/// Appends the lines of a file or a patch, with every control character but the tab escaped.
+/// Appends `line` with every control character but the tab escaped.
+fn write_escaped(text: &mut String, line: &str) {
+    if line.bytes().all(|byte| matches!(byte, b' '..=b'~' | b'\t')) {
+        text.push_str(line);
+    } else {
+        *text += &line.split('\t').map(escape_text).collect::<Vec<_>>().join("\t");
+    }
+}
+
+/// Appends the lines of a file.
 pub fn write_lines(text: &mut String, content: &str) {
     for line in content.lines() {
-        *text += &line.split('\t').map(escape_text).collect::<Vec<_>>().join("\t");
+        write_escaped(text, line);
         text.push('\n');
+    }
+}
+
+/// Like `write_lines`, but keeps CRLF, which a terminal shows as `\r` in a changed line.
+pub fn write_patch(text: &mut String, patch: &str) {
+    let is_terminal = !patch.is_empty() && io::stdout().is_terminal();
+    for line in patch.split_terminator('\n') {
+        let is_shown = is_terminal && line.starts_with(['+', '-']);
+        let kept = line.strip_suffix('\r').filter(|_| !is_shown);
+        write_escaped(text, kept.unwrap_or(line));
+        text.push_str(if kept.is_some() { "\r\n" } else { "\n" });
     }
 }
 

@@ -29,12 +29,14 @@ pub use self::names::{
 };
 pub use self::paths::quote_argument;
 pub use self::plan::constraints::LockableRules;
+pub use self::plan::line_diff::{Hunk, InexactRange, diff_lines};
 pub use self::plan::merge::PickPolicy;
 pub use self::plan::merge_trees::{
     Merged, MergedFile, MergedTree, PathConflict, Side, merge_trees,
 };
 pub use self::plan::save::{create_copy_source, split_entries};
 pub use self::plan::sync::ConflictPolicy;
+pub use self::plan::text::{MergedText, merge_texts, split_lines};
 pub use self::plan::tree::{PathKey, Tree, TreeEntry, TreePath};
 pub use self::remote::client::{Connection, Remote};
 pub use self::remote::depot::Depot;

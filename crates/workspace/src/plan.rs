@@ -7,6 +7,7 @@ pub(crate) mod ancestry;
 pub(crate) mod collision;
 pub(crate) mod constraints;
 pub(crate) mod history;
+pub(crate) mod line_diff;
 pub(crate) mod lost_versions;
 pub(crate) mod merge;
 pub(crate) mod merge_outcome;

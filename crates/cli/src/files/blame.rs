@@ -1,11 +1,13 @@
 //! `deltastore blame`: the version that introduced each line of a text.
 
-use std::collections::HashMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashMap};
 
 use deltastore_client::{Client, Version, VersionReference, list_predecessors};
-use deltastore_model::VersionId;
-use diffy::{DiffOptions, Line};
-use serde_json::json;
+use deltastore_model::{ChangeId, FilePath, VersionId};
+use deltastore_workspace::{InexactRange, diff_lines, split_lines};
+use jiff::Timestamp;
+use serde::Serialize;
 
 use super::get::VersionArguments;
 use super::query::find_numbers;
@@ -21,26 +23,30 @@ pub struct BlameArguments {
     selection: VersionArguments,
 }
 
+#[derive(Serialize)]
+struct BlamedLine<'a> {
+    id: &'a VersionId,
+    change: &'a ChangeId,
+    number: Option<&'a u64>,
+    path: &'a FilePath,
+    author: &'a str,
+    time: &'a Timestamp,
+    text: Cow<'a, str>,
+}
+
 /// The text of a version, and lines of it that are still to be attributed, each as its index there and
 /// in the blamed text.
 type PendingLines = (Vec<u8>, Vec<(usize, usize)>);
 
 /// Returns for each line of `new` its index in `old`, if it has one.
 fn match_lines(old: &[u8], new: &[u8]) -> Vec<Option<usize>> {
-    if old == new {
-        return (0..new.split_inclusive(|&byte| byte == b'\n').count()).map(Some).collect();
+    let (mut old_index, mut matches) = (0, Vec::new());
+    for hunk in diff_lines(old, new, InexactRange::Align) {
+        matches.extend((old_index..hunk.old.start).map(Some));
+        matches.resize(hunk.new.end, None);
+        old_index = hunk.old.end;
     }
-    // With this much context, one hunk has all lines.
-    let patch =
-        DiffOptions::new().set_context_len(old.len() + new.len()).create_patch_bytes(old, new);
-    let (mut old_indexes, mut matches) = (0.., Vec::new());
-    for line in patch.hunks().iter().flat_map(|hunk| hunk.lines()) {
-        match line {
-            Line::Context(_) => matches.push(old_indexes.next()),
-            Line::Delete(_) => _ = old_indexes.next(),
-            Line::Insert(_) => matches.push(None),
-        }
-    }
+    matches.extend((old_index..split_lines(old).count()).map(Some));
     matches
 }
 
@@ -60,7 +66,7 @@ async fn attribute_lines<'a>(
     text: &[u8],
 ) -> anyhow::Result<Vec<&'a Version>> {
     let versions = HashMap::<VersionId, _>::from_iter(history.iter().map(|v| (v.id, v)));
-    let mut origins = vec![start; text.split_inclusive(|&byte| byte == b'\n').count()];
+    let mut origins = vec![start; split_lines(text).count()];
     let all_lines = (0..origins.len()).map(|index| (index, index)).collect();
     let mut pending = HashMap::<_, PendingLines>::from([(start.id, (text.into(), all_lines))]);
     for version in history {
@@ -96,19 +102,23 @@ pub async fn print_blame(
     let history = client.get_history(&start.path, None).await?;
     let origins = attribute_lines(&client, &history, &start, &text).await?;
     let numbers = find_numbers(&client, &history).await;
-    let lines = text.split_inclusive(|&byte| byte == b'\n').map(String::from_utf8_lossy);
-    let lines = Vec::from_iter(origins.into_iter().zip(lines));
-    let documents = lines.iter().map(|(Version { id, change, path, author, time, .. }, text)| {
-        let number = numbers.get(change);
-        json!({"id": id, "change": change, "number": number, "path": path, "author": author, "time": time, "text": text})
-    });
-    context.print(&json!({"lines": Vec::from_iter(documents)}), |text| {
-        for (Version { change, author, time, .. }, line) in &lines {
-            let change = numbers
-                .get(change)
-                .map_or_else(|| format!("{change:.SHORT_ID_DIGITS$}"), u64::to_string);
+    let lines =
+        Vec::from_iter(origins.into_iter().zip(split_lines(&text)).map(|(version, line)| {
+            let Version { id, change, path, author, time, .. } = version;
+            let (number, text) = (numbers.get(change), String::from_utf8_lossy(line));
+            BlamedLine { id, change, number, path, author, time, text }
+        }));
+    context.print(&BTreeMap::from([("lines", &lines)]), |text| {
+        for run in lines.chunk_by(|left, right| left.id == right.id) {
+            let BlamedLine { change, number, author, time, .. } = &run[0];
+            let change =
+                number.map_or_else(|| format!("{change:.SHORT_ID_DIGITS$}"), u64::to_string);
             let (author, date) = (escape_text(author), time.strftime("%Y-%m-%d"));
-            write_lines(text, &format!("{change:>7}  {author:<12}  {date}  {line}"));
+            let label = format!("{change:>7}  {author:<12}  {date}  ");
+            for line in run {
+                text.push_str(&label);
+                write_lines(text, &line.text);
+            }
         }
     })?;
     Ok(ExitStatus::Done)

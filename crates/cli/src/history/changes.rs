@@ -18,7 +18,7 @@ use serde_json::json;
 use super::diff::{CONCURRENT_PATCH_COUNT, create_patch};
 use super::select_prefix;
 use crate::context::Context;
-use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, print_warning, write_line, write_lines};
+use crate::output::{SHORT_ID_DIGITS, TIME_FORMAT, print_warning, write_line, write_patch};
 use crate::workspace::parse_time;
 use crate::workspace::store_paths::{PathScope, check_path, locate_path};
 
@@ -319,7 +319,7 @@ pub fn run_show(arguments: ShowArguments, context: &Context) -> anyhow::Result<(
         for version in &details.versions {
             write_version(text, version);
             let patch = patches.as_ref().and_then(|patches| patches.get(version.path.as_str()));
-            write_lines(text, patch.map_or("", String::as_str));
+            write_patch(text, patch.map_or("", String::as_str));
         }
         if details.is_partial {
             write_line(text, "The change has more files, which your token may not read.");

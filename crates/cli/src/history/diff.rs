@@ -13,10 +13,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
 
+use super::patch::format_patch;
 use super::select_prefix;
 use crate::context::Context;
 use crate::exit_status::ExitStatus;
-use crate::output::{write_line, write_lines};
+use crate::output::{write_line, write_patch};
 use crate::workspace::Session;
 use crate::workspace::store_paths::{PathScope, check_path};
 
@@ -200,20 +201,12 @@ pub async fn create_patch(
     else {
         return Ok(None);
     };
-    Ok(Some(format_patch([file.path.as_str(); 2], [&from, &to])))
-}
-
-fn format_patch([old_path, new_path]: [&str; 2], [from, to]: [&[u8]; 2]) -> String {
-    let mut options = diffy::DiffOptions::new();
-    options
-        .set_original_filename(format!("a/{old_path}"))
-        .set_modified_filename(format!("b/{new_path}"));
-    String::from_utf8_lossy(&options.create_patch_bytes(from, to).to_bytes()).into()
+    Ok(Some(format_patch(file.path.as_str(), [&from, &to])))
 }
 
 fn write_file(text: &mut String, file: &ChangedFile) {
     write_line(text, &format!("{:<9} {}", file.kind, file.path));
-    write_lines(text, file.patch.as_deref().unwrap_or_default());
+    write_patch(text, file.patch.as_deref().unwrap_or_default());
 }
 
 async fn list_differences(
@@ -269,14 +262,14 @@ fn print_unsaved_work(paths: &[PathBuf], context: &Context) -> anyhow::Result<Ex
     let describe_file = |commands::UnsavedDifference { change, texts }| {
         let patch = texts
             .filter(|[from, to]| from != to)
-            .map(|[from, to]| format_patch([&change.path; 2], [&from, &to]));
+            .map(|[from, to]| format_patch(&change.path, [&from, &to]));
         UnsavedFile { change, patch }
     };
     let files = Vec::from_iter(differences.into_iter().map(describe_file));
     context.print(&json!({"files": files, "failures": failures}), |text| {
         for UnsavedFile { change, patch } in &files {
             session.printer.write_files(text, std::slice::from_ref(change), 1);
-            write_lines(text, patch.as_deref().unwrap_or_default());
+            write_patch(text, patch.as_deref().unwrap_or_default());
         }
     })?;
     Ok(session.printer.finish_command(&failures, false))

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::exit_status::ExitStatus;
 use crate::history::{OnMergeConflict, create_patch};
 use crate::output::{
-    TIME_FORMAT, format_bytes, format_count, print_warning, write_line, write_lines,
+    TIME_FORMAT, format_bytes, format_count, print_warning, write_line, write_patch,
 };
 
 const CONCURRENT_PATCH_COUNT: usize = 16;
@@ -225,7 +225,7 @@ async fn show_shelf(context: &Context, name: &ShelfName, has_patches: bool) -> a
         }
         for (index, file) in shelf.files.iter().enumerate() {
             write_file(text, file);
-            patches.get(index).into_iter().flatten().for_each(|patch| write_lines(text, patch));
+            patches.get(index).into_iter().flatten().for_each(|patch| write_patch(text, patch));
         }
         if shelf.is_partial {
             write_line(text, "The shelf has more files, which your token may not read.");

@@ -1,5 +1,6 @@
 //! `branch create`, `cherry-pick` and `undo`.
 
+mod decisions;
 mod inherited;
 mod merges;
 mod reused_paths;

@@ -184,3 +184,26 @@ fn resolve_takes_no_further_edit_for_a_merge() {
     );
     assert_eq!(ann.get_heads("a").len(), 2);
 }
+
+#[test]
+fn a_text_above_the_limit_is_resolved_only_by_a_decision() {
+    let (_cluster, ann, bob) = start_pair(&[("a", &number_lines())]);
+    ann.save_file("a", number_lines() + &"x".repeat(64 << 20), 0);
+    bob.save_file("a", number_lines().replace("line 5", "bob"), 3);
+    assert!(bob.run_text(&["resolve", "a"], 3).contains("64 MiB"));
+    assert_eq!(bob.get_heads("a").len(), 2);
+    bob.run_json(&["resolve", "a", "--force"], 0);
+    assert_eq!(bob.get_heads("a").len(), 1);
+}
+
+#[test]
+fn markers_in_a_text_above_the_limit_are_not_saved() {
+    let create_line = |letter: &str| letter.repeat(22 << 20) + "\n";
+    let (_cluster, ann, bob) = start_pair(&[("a", &create_line("o"))]);
+    ann.save_file("a", create_line("a"), 0);
+    bob.save_file("a", create_line("b"), 3);
+    for arguments in [&["resolve", "a"][..], &["resolve", "a"], &["save", "-m", "other"]] {
+        bob.run_json(arguments, 3);
+    }
+    assert_eq!(bob.get_heads("a").len(), 2);
+}

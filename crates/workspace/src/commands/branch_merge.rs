@@ -3,6 +3,7 @@
 //! The merge is decided on saved trees, so the workspace need only be up to date in the files that it
 //! changes. See journal/decisions/branch-merges.md.
 
+mod decisions;
 mod matching;
 pub(crate) mod pending;
 mod trees;
@@ -30,6 +31,7 @@ use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::rights::Rights;
 use crate::report::{ChangeKind, EditReport, FileChange, MergeReport};
+use crate::state::file::FileMode;
 use crate::state::pending_merge::{MergedPath, PendingMerge};
 use crate::state::setting;
 use crate::workspace::Workspace;
@@ -108,7 +110,15 @@ fn find_working_files(
             let is_added_twice = saved.is_some_and(|saved| {
                 saved.get_key() == theirs.get_key() && saved.value.content != theirs.value.content
             });
-            base = base.or_else(|| is_added_twice.then(|| theirs.clone().with_text(Vec::new())));
+            let create_empty_base = || {
+                let mut base = theirs.clone().with_text(Vec::new());
+                // The executable bit counts as an edit, whichever side has it.
+                if base.value.mode == FileMode::Executable {
+                    base.value.mode = FileMode::Regular;
+                }
+                base
+            };
+            base = base.or_else(|| is_added_twice.then(create_empty_base));
             // Only the versions of one file are merged by lines.
             base.iter_mut().for_each(|base| base.source.file_id = theirs.source.file_id);
         }

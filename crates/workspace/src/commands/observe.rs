@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use std::fs::File;
+
 use deltastore_client::{Error, Result, TEXT_BYTES_MAX, UploadInput, is_text};
 use deltastore_model::fold_path;
 
@@ -12,7 +14,7 @@ use crate::plan::WorkingFile;
 use crate::plan::constraints::{Constraints, LockableRules};
 use crate::plan::renames::{list_chained_renames, list_unsaved_renames, select_renames};
 use crate::plan::restore::create_reverted_state;
-use crate::plan::text::has_conflict_markers;
+use crate::plan::text::{ContentKind, classify_content};
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::FileState;
@@ -232,16 +234,35 @@ pub fn load_constraints(workspace: &Workspace) -> Result<Constraints> {
     })
 }
 
-/// Returns the content of the working file, or `None` if it is not text.
+/// Returns the content of the working file, or `None` if it is not text or exceeds `TEXT_BYTES_MAX`.
 pub fn read_local_text(workspace: &Workspace, local: &LocalFile) -> Result<Option<Vec<u8>>> {
     if local.value.content.size > TEXT_BYTES_MAX {
         return Ok(None);
     }
-    let bytes = match workspace.files.create_upload_input(&local.location)? {
-        UploadInput::Bytes(bytes) => bytes.into(),
-        _ => workspace.files.read_file(&local.location, TEXT_BYTES_MAX)?,
+    Ok(Some(read_local_bytes(workspace, local, TEXT_BYTES_MAX)?).filter(|bytes| is_text(bytes)))
+}
+
+fn read_local_bytes(workspace: &Workspace, local: &LocalFile, size_max: u64) -> Result<Vec<u8>> {
+    match workspace.files.create_upload_input(&local.location)? {
+        UploadInput::Bytes(bytes) => Ok(bytes.into()),
+        UploadInput::File(_) => workspace.files.read_file(&local.location, size_max),
+    }
+}
+
+/// Classifies the working file, which may have any size.
+pub fn classify_local_content(workspace: &Workspace, local: &LocalFile) -> Result<ContentKind> {
+    let kind = match workspace.files.create_upload_input(&local.location)? {
+        UploadInput::Bytes(bytes) => classify_content(&*bytes),
+        UploadInput::File(path) => File::open(path).and_then(classify_content),
     };
-    Ok(Some(bytes).filter(|bytes| is_text(bytes)))
+    kind.map_err(|error| workspace.files.describe_error(&local.location, error))
+}
+
+/// Returns the content of the working file if it has conflict markers. With its three sides, it can
+/// exceed `TEXT_BYTES_MAX`.
+pub fn read_marked_text(workspace: &Workspace, local: &LocalFile) -> Result<Option<Vec<u8>>> {
+    let is_marked = classify_local_content(workspace, local)? == ContentKind::MarkedText;
+    is_marked.then(|| read_local_bytes(workspace, local, local.value.content.size)).transpose()
 }
 
 /// Returns the paths of those of `files` that still have the conflict markers of a merge. Another
@@ -256,9 +277,10 @@ pub fn list_undecided_paths(workspace: &Workspace, files: &[WorkingFile]) -> Res
             || working.get_value().is_some_and(|value| value.content.size <= MARKED_COPY_BYTES_MAX)
     };
     for WorkingFile { file, local, .. } in files.iter().filter(may_have_markers) {
-        let text =
-            local.as_ref().map(|local| read_local_text(workspace, local)).transpose()?.flatten();
-        paths.extend(text.filter(|text| has_conflict_markers(text)).map(|_| file.path.clone()));
+        let kind = local.as_ref().map(|local| classify_local_content(workspace, local));
+        paths.extend(
+            (kind.transpose()? == Some(ContentKind::MarkedText)).then(|| file.path.clone()),
+        );
     }
     Ok(paths)
 }

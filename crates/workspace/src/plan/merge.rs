@@ -162,6 +162,9 @@ impl WorkingMerge {
         let options = self.options;
         let (file, takes_theirs) = (&self.files[index], options.policy == PickPolicy::Take);
         let (base, mut has_conflict) = (file.base.as_ref(), false);
+        let has_link =
+            (file.get_saved_values().into_iter().chain([file.get_our_value()]).flatten())
+                .any(|value| value.mode == FileMode::SymbolicLink);
         let mut choose_side = || {
             has_conflict = true;
             if takes_theirs { file.get_their_entry() } else { file.get_our_entry() }
@@ -177,12 +180,21 @@ impl WorkingMerge {
             Some(MergedFile::Present { path, content, mode }) => {
                 let has_markers = matches!(options.policy, PickPolicy::Report | PickPolicy::Defer);
                 let text = self.texts.get(&index).filter(|text| !text.has_conflicts || has_markers);
-                let value = match (content.get_resolved(), text, mode.get_resolved()) {
-                    (Some(&content), _, Some(&mode)) => Some(FileValue { content, mode }),
-                    (None, Some(text), Some(&mode)) => {
-                        Some(FileValue::from_bytes(&text.bytes, mode))
+                let content = (content.get_resolved().copied())
+                    .or(text
+                        .map(|text| FileValue::from_bytes(&text.bytes, FileMode::Regular).content));
+                let value = match (content, mode.get_resolved().copied()) {
+                    (Some(content), Some(mode)) => Some(FileValue { content, mode }),
+                    // A side decides only the property that conflicts. A link's target is no content.
+                    (content, mode) => {
+                        choose_side().map(|TreeEntry { value, .. }| match has_link {
+                            true => value,
+                            false => FileValue {
+                                content: content.unwrap_or(value.content),
+                                mode: mode.unwrap_or(value.mode),
+                            },
+                        })
                     }
-                    _ => choose_side().map(|entry| entry.value),
                 };
                 let path = match path {
                     Merged::Resolved(path) => Some(path.clone()),
@@ -204,7 +216,7 @@ impl WorkingMerge {
     }
 
     /// Makes the paths of `results` compatible. Of a file that arrives at a path and one in its way,
-    /// `PickPolicy::Take` removes the second, and the others cancel the change of the first. Returns the
+    /// `PickPolicy::Take` removes the second, and the others cancel the arrival of the first. Returns the
     /// files in the way.
     fn separate_paths(&self, results: &mut [Option<TreeEntry>]) -> Vec<usize> {
         let mut obstacles = Vec::new();
@@ -227,7 +239,11 @@ impl WorkingMerge {
                 {
                     staying.iter().for_each(|&index| results[index] = None);
                 } else {
-                    arriving.iter().for_each(|&i| results[i] = self.files[i].get_our_entry());
+                    for &index in &arriving {
+                        let sides = self.files[index].get_our_entry().zip(results[index].take());
+                        results[index] =
+                            sides.map(|(ours, merged)| TreeEntry { path: ours.path, ..merged });
+                    }
                 }
                 has_changed |= !arriving.is_empty();
                 obstacles.extend(if staying.is_empty() { arriving } else { staying });

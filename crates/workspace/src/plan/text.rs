@@ -1,7 +1,11 @@
 //! Merging text line by line.
 
 use std::collections::HashSet;
+use std::io::{self, BufRead, BufReader, Read};
 
+use deltastore_client::is_text;
+
+use crate::plan::line_diff::{InexactRange, diff_lines};
 use crate::state::file::FileMode;
 
 const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
@@ -17,11 +21,40 @@ pub struct MergedText {
 }
 
 pub fn split_lines(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    bytes.split_inclusive(|&byte| byte == b'\n')
+    gix_imara_diff::sources::byte_lines(bytes)
+}
+
+fn is_outer_marker(line: &[u8]) -> bool {
+    [FIRST_MARKER, LAST_MARKER].contains(&line.trim_ascii_end())
 }
 
 pub fn has_conflict_markers(bytes: &[u8]) -> bool {
-    split_lines(bytes).any(|line| [FIRST_MARKER, LAST_MARKER].contains(&line.trim_ascii_end()))
+    split_lines(bytes).any(is_outer_marker)
+}
+
+#[derive(Debug, PartialEq)]
+pub enum ContentKind {
+    Binary,
+    Text,
+    /// Text with conflict markers.
+    MarkedText,
+}
+
+/// Reads `content` up to its first NUL byte, in bounded memory.
+pub fn classify_content(content: impl Read) -> io::Result<ContentKind> {
+    const LINE_PART_BYTES: u64 = 64 << 10;
+    let (mut reader, mut part) = (BufReader::new(content), Vec::new());
+    let (mut kind, mut is_line_start) = (ContentKind::Text, true);
+    while reader.by_ref().take(LINE_PART_BYTES).read_until(b'\n', &mut part)? > 0 {
+        if !is_text(&part) {
+            return Ok(ContentKind::Binary);
+        } else if is_line_start && is_outer_marker(&part) {
+            kind = ContentKind::MarkedText;
+        }
+        is_line_start = part.ends_with(b"\n");
+        part.clear();
+    }
+    Ok(kind)
 }
 
 /// Returns whether at least half of the distinct lines of the shorter text are in the other.
@@ -30,23 +63,62 @@ pub fn are_similar_texts(left: &[u8], right: &[u8]) -> bool {
     2 * left.intersection(&right).count() >= left.len().min(right.len())
 }
 
-/// Applies the edit from `base` to `theirs` to `ours`. Markers get the line ending of `ours`.
+/// A text, and the offset of each line and of its end.
+struct IndexedText<'a> {
+    bytes: &'a [u8],
+    offsets: Vec<usize>,
+}
+
+impl<'a> IndexedText<'a> {
+    fn new(bytes: &'a [u8]) -> Self {
+        let mut offsets = vec![0];
+        split_lines(bytes).for_each(|line| offsets.push(offsets[offsets.len() - 1] + line.len()));
+        Self { bytes, offsets }
+    }
+
+    fn get_lines(&self, start: usize, end: usize) -> &'a [u8] {
+        &self.bytes[self.offsets[start]..self.offsets[end]]
+    }
+}
+
+/// Applies the edit from `base` to `theirs` to `ours`. Different edits of the same or of adjacent lines
+/// conflict. Markers get the line ending of `ours`.
 pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
-    let mut options = diffy::MergeOptions::new();
-    options.set_incomplete_hunk_style(diffy::IncompleteHunkStyle::Git);
-    let marked = match options.merge_bytes(base, ours, theirs) {
-        Ok(bytes) => return MergedText { bytes, ..MergedText::default() },
-        Err(marked) => marked,
-    };
     let has_crlf = split_lines(ours).next().is_some_and(|line| line.ends_with(b"\r\n"));
-    let mut bytes = Vec::with_capacity(marked.len());
-    for line in split_lines(&marked) {
-        match line.strip_suffix(b"\n").filter(|text| has_crlf && MARKERS.contains(text)) {
-            Some(marker) => bytes.extend([marker, b"\r\n"].concat()),
-            None => bytes.extend(line),
+    let line_ending: &[u8] = if has_crlf { b"\r\n" } else { b"\n" };
+    let mut hunks = [ours, theirs]
+        .map(|side| diff_lines(base, side, InexactRange::Replace).into_iter().peekable());
+    let (base, sides) = (IndexedText::new(base), [ours, theirs].map(IndexedText::new));
+    // `shifts` is the number of lines that each side has gained before the base's line `end`.
+    let (mut merged, mut end, mut shifts) = (MergedText::default(), 0, [0_isize; 2]);
+    while let Some(start) = hunks.iter_mut().filter_map(|side| Some(side.peek()?.old.start)).min() {
+        merged.bytes.extend(base.get_lines(end, start));
+        let starts = shifts.map(|shift| start.strict_add_signed(shift));
+        end = start;
+        while let Some((side, hunk)) =
+            (0..2).find_map(|side| Some((side, hunks[side].next_if(|hunk| hunk.old.start <= end)?)))
+        {
+            end = end.max(hunk.old.end);
+            shifts[side] = hunk.new.end as isize - hunk.old.end as isize;
+        }
+        let [ours, theirs] = [0, 1]
+            .map(|side| sides[side].get_lines(starts[side], end.strict_add_signed(shifts[side])));
+        let base = base.get_lines(start, end);
+        if ours == base || theirs == base || ours == theirs {
+            merged.bytes.extend(if ours == base { theirs } else { ours });
+            continue;
+        }
+        merged.has_conflicts = true;
+        for (marker, section) in MARKERS.into_iter().zip([ours, base, theirs, b""]) {
+            let is_unterminated = !section.is_empty() && !section.ends_with(b"\n");
+            let section_ending = if is_unterminated { line_ending } else { b"" };
+            for part in [marker, line_ending, section, section_ending] {
+                merged.bytes.extend(part);
+            }
         }
     }
-    MergedText { bytes, has_conflicts: true }
+    merged.bytes.extend(&base.bytes[base.offsets[end]..]);
+    merged
 }
 
 /// Returns `text` with `OVERLAP_LINE` for each conflict marker, so that it can be the base of a merge.
@@ -76,6 +148,22 @@ pub fn split_marked_text(marked: &[u8]) -> Option<[Vec<u8>; 3]> {
     }
     let [ours, base, theirs] = sections;
     (depth == 0).then_some([base, ours, theirs])
+}
+
+/// Like `split_marked_text`, for a merge tool. It also returns `None` if a conflict has a second line
+/// `=======`, such as the underline of a heading, because either may be the marker.
+pub fn split_unambiguous_text(marked: &[u8]) -> Option<[Vec<u8>; 3]> {
+    // Outside nested conflicts, the number of such lines since the second marker.
+    let (mut depth, mut separator_count) = (0, 0);
+    for line in split_lines(marked) {
+        match (depth, MARKERS.iter().position(|marker| *marker == line.trim_ascii_end())) {
+            (1, Some(1)) => separator_count = 0,
+            (1, Some(2)) => separator_count += 1,
+            (1, Some(3)) if separator_count > 1 => return None,
+            (_, index) => depth += i32::from(index == Some(0)) - i32::from(index == Some(3)),
+        }
+    }
+    split_marked_text(marked)
 }
 
 /// Returns `marked` with every overlap decided for ours.
@@ -118,6 +206,43 @@ mod tests {
         let nested = merge_texts(b"", &marked, b"d\n").bytes;
         assert_eq!(select_our_sections(nested), b"b\n=======\n");
         assert_eq!(split_marked_text(&marked[1..]), None);
+    }
+
+    #[test]
+    fn a_conflict_with_an_underline_is_not_split_for_a_tool() {
+        let marked = merge_texts(b"Credits\n=======\n", b"a\n", b"b\n").bytes;
+        assert_eq!(split_unambiguous_text(&marked), None);
+        let marked =
+            merge_texts(b"a\n=======\n", b"Credits\n=======\nb\n=======\n", b"c\n=======\n");
+        assert!(split_unambiguous_text(&marked.bytes).is_some());
+    }
+
+    #[test]
+    fn markers_are_found_at_any_size_but_only_at_the_start_of_a_line() {
+        let classify = |line_bytes: u64, end: &'static [u8]| {
+            classify_content(io::repeat(b'x').take(line_bytes).chain(end)).unwrap()
+        };
+        assert_eq!(classify(65 << 20, b"\n>>>>>>> theirs\r\n"), ContentKind::MarkedText);
+        assert_eq!(classify(64 << 10, b">>>>>>> theirs\n"), ContentKind::Text);
+        assert_eq!(classify(1, b"\n>>>>>>> theirs\n\0"), ContentKind::Binary);
+    }
+
+    #[test]
+    fn an_edit_stays_in_its_record() {
+        let format_records = |names: &[&str], edited_name: &str| {
+            let format_record = |name: &&str| {
+                let damage = if *name == edited_name { 99 } else { 10 };
+                format!("{{\nname: {name}\nslot: 1\nlevel: 1\ndamage: {damage}\nweight: 2\n}}\n")
+            };
+            String::from_iter(names.iter().map(format_record)).into_bytes()
+        };
+        let [base, ours] = [["sword", "bow", "club", "spear"], ["sword", "axe", "bow", "spear"]];
+        let theirs = format_records(&base, "bow");
+        let merged = merge_texts(&format_records(&base, ""), &format_records(&ours, ""), &theirs);
+        assert_eq!(
+            merged,
+            MergedText { bytes: format_records(&ours, "bow"), has_conflicts: false }
+        );
     }
 
     #[test]

@@ -60,7 +60,7 @@ fn format_commit(branch: &str, parent: Option<&str>, tree: &Tree, texts: &Texts)
     commit
 }
 
-fn run_git(directory: &Path, arguments: &str) -> Output {
+pub fn run_git(directory: &Path, arguments: &str) -> Output {
     let output = (Command::new("git").current_dir(directory).args(arguments.split(' ')))
         .envs([("GIT_CONFIG_GLOBAL", "/dev/null"), ("GIT_CONFIG_NOSYSTEM", "1"), ("GIT_DIR", ".")])
         .stdin(File::open(directory.join("commits")).unwrap())

@@ -4,6 +4,8 @@ mod examples;
 #[cfg(unix)]
 mod git;
 mod laws;
+#[cfg(unix)]
+mod scenes;
 
 use deltastore_model::FileId;
 use deltastore_workspace::{FileMode, FileValue, TreeEntry, TreePath};

@@ -102,13 +102,14 @@ impl<'a> Pairs<'a> {
         let confirm_pair = async |(index, partner): (usize, usize)| {
             let (base, side) = (&self.files[0][index], &self.files[1][partner]);
             let other = other.find_partner(index);
-            let is_edit = if base.value == side.value {
+            // Against a deletion, a rewrite cannot be told from a replacement, so the user decides.
+            let is_edit = if base.value == side.value || other.is_none() {
                 true
             } else if other.is_some_and(|other| other.to_entry() == base.to_entry()) {
                 false
             } else {
                 // A rename would move any binary file without a conflict.
-                let has_same_path = other.is_none_or(|other| other.get_key() == base.get_key());
+                let has_same_path = other.is_some_and(|other| other.get_key() == base.get_key());
                 compare_texts(depot, [base, side]).await?.unwrap_or(has_same_path)
             };
             Ok(is_edit.then_some((index, partner)))

@@ -9,27 +9,23 @@ use deltastore_client::{BranchPoint, Error, Result};
 use deltastore_model::api::MergeRequest;
 use deltastore_model::fold_path;
 
-use crate::commands::executor::execute_plan;
+use crate::commands::branch_merge::decisions::{create_sides, decide_overlaps};
 use crate::commands::merge::{execute_merge, plan_merge};
 use crate::commands::observe::{
-    find_unsaved_renames, list_undecided_paths, load_constraints, observe_keys, read_local_text,
+    find_unsaved_renames, list_undecided_paths, load_constraints, observe_keys,
 };
-use crate::commands::resolve::{MergeInputs, MergeTool, ResolveOptions};
+use crate::commands::resolve::ResolveOptions;
 use crate::commands::restore::revert_files;
 use crate::commands::save::submit::record_stored_save;
 use crate::paths::quote_argument;
-use crate::plan::merge::sides::{FileSides, SavedFile};
+use crate::plan::WorkingFile;
 use crate::plan::merge::{MergeOptions, MergePlan, PickPolicy};
-use crate::plan::resolve::find_origin;
-use crate::plan::text::{MergedText, has_conflict_markers, split_marked_text};
-use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::report::{
     EditReport, MergeConflict, MergeConflictKind, MergeReport, MergeSummary, SaveReport, SyncReport,
 };
 use crate::selection::Selection;
-use crate::state::file::FileValue;
 use crate::state::pending::PendingEntry;
 use crate::state::pending_merge::{MergedPath, OpenConflict, PendingMerge};
 use crate::state::setting;
@@ -152,63 +148,6 @@ pub async fn restart_merge(
     )))
 }
 
-/// Returns the sides that give the file of `conflict` the source's changes, or with `PickPolicy::Keep`
-/// its saved content.
-fn create_sides(
-    workspace: &Workspace,
-    conflict: OpenConflict,
-    policy: PickPolicy,
-) -> Result<FileSides> {
-    let working = observe_keys(workspace, conflict.our_key.as_deref())?.pop();
-    let ours = working.filter(|working| working.local.is_some());
-    if policy == PickPolicy::Take {
-        return Ok(FileSides { base: conflict.base, ours, theirs: conflict.theirs });
-    }
-    let prefix = &workspace.prefix;
-    let find_saved = |working: &WorkingFile| {
-        let origin = find_origin(prefix, &working.file)?;
-        SavedFile::new(&working.file.path, prefix.get_server_path(&origin.path).ok()?, origin.base)
-    };
-    let theirs = ours.as_ref().and_then(find_saved);
-    Ok(FileSides { base: None, ours: ours.filter(|_| theirs.is_some()), theirs })
-}
-
-/// Lets `tool` decide the overlaps in the working file of `conflict`. Returns whether none remain.
-async fn decide_overlaps(
-    workspace: &mut Workspace,
-    conflict: &OpenConflict,
-    tool: Option<MergeTool<'_>>,
-) -> Result<bool> {
-    let working = observe_keys(workspace, conflict.our_key.as_deref())?.pop();
-    let Some(working @ WorkingFile { local: Some(local), .. }) = &working else { return Ok(true) };
-    let Some(marked) = read_local_text(workspace, local)?.filter(|text| has_conflict_markers(text))
-    else {
-        return Ok(true);
-    };
-    let Some((tool, [base, ours, theirs])) = tool.zip(split_marked_text(&marked)) else {
-        return Ok(false);
-    };
-    let inputs = MergeInputs {
-        path: &working.file.path,
-        base: &base,
-        ours: &ours,
-        theirs: &theirs,
-        marked: &marked,
-    };
-    let Some(bytes) = tool(inputs)? else { return Ok(false) };
-    let (value, has_conflicts) =
-        (FileValue::from_bytes(&bytes, local.value.mode), has_conflict_markers(&bytes));
-    let source = WriteSource::Text(MergedText { bytes, has_conflicts });
-    let writes = vec![working.clone().create_write_from(working.file.clone(), Some(value), source)];
-    let applied = execute_plan(workspace, None, Plan { writes, ..Plan::default() }).await?;
-    match applied.failures.first() {
-        Some(failure) => {
-            Err(Error::Workspace(format!("path={:?}: {}", failure.path, failure.message)))
-        }
-        None => Ok(!has_conflicts),
-    }
-}
-
 /// Decides the conflicts of the pending merge in `selection`. `options.take` is `ours` or `theirs`; without
 /// it the working files stay. Returns `None` if the merge has no such conflict.
 pub async fn resolve_merged_files(
@@ -252,7 +191,7 @@ pub async fn resolve_merged_files(
     }
     for conflict in conflicts.extract_if(.., |_| side.is_none()) {
         let has_markers = conflict.description.kind == MergeConflictKind::Overlap;
-        if has_markers && !decide_overlaps(workspace, &conflict, tool).await? {
+        if has_markers && !decide_overlaps(workspace, depot, &merge, &conflict, tool).await? {
             merge.conflicts.push(conflict);
         }
     }

@@ -7,6 +7,7 @@ use deltastore_model::{ErrorCode, FileId};
 
 use crate::commands::branch_merge::matching::{Triple, match_trees};
 use crate::commands::merge::read_saved_text;
+use crate::paths::list_directories;
 use crate::plan::merge::sides::SavedFile;
 use crate::plan::merge_trees::{MergedFile, merge_trees};
 use crate::plan::text::{merge_texts, replace_markers};
@@ -155,6 +156,20 @@ impl LoadedTrees<'_> {
     }
 }
 
+/// Fails if one of the source's `files` has the path of the directory of another. No side can be taken for
+/// that conflict.
+fn check_source_paths(source: &BranchPoint, files: &[Triple]) -> Result<()> {
+    let keys = BTreeSet::from_iter(files.iter().filter_map(|[.., f]| Some(f.as_ref()?.get_key())));
+    match keys.iter().flat_map(|key| list_directories(key)).find(|key| keys.contains(key)) {
+        None => Ok(()),
+        Some(key) => Err(Error::NeedsDecision(format!(
+            "nothing was merged, because path={key:?} is both a file and a directory in the source; \
+             run `deltastore sync` and `deltastore resolve` in a workspace of {}",
+            source.directory
+        ))),
+    }
+}
+
 async fn open_tree(depot: &Depot<'_>, graph: &MergeGraph, point: &BranchPoint) -> Result<Tree> {
     let tree = depot.cluster.open_tree(&point.directory, &graph.get_selector(point)).await?;
     if tree.is_partial {
@@ -212,6 +227,7 @@ pub async fn load_differences<'a>(
         trees.check_heads(destination, ours.as_ref())?;
         trees.check_heads(source, theirs.as_ref())?;
     }
+    check_source_paths(source, &files)?;
     let has_source_changes = !files.is_empty();
     files.retain(|[_, ours, theirs]| get_entry(ours) != get_entry(theirs));
     Ok(Differences { files, has_source_changes })

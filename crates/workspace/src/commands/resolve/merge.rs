@@ -1,10 +1,13 @@
 //! Merging the heads of a text file.
 
-use deltastore_client::{Result, ignore_error};
+use deltastore_client::{Result, TEXT_BYTES_MAX, ignore_error};
 use deltastore_model::{ContentHash, ErrorCode};
 
 use crate::commands::executor::execute_plan;
-use crate::commands::observe::{list_undecided_paths, load_constraints, read_local_text};
+use crate::commands::observe::{
+    classify_local_content, list_undecided_paths, load_constraints, read_local_text,
+    read_marked_text,
+};
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, list_deleted_edits, read_text};
 use crate::plan::merge_outcome::{MergeOutcome, classify_text};
@@ -12,7 +15,7 @@ use crate::plan::resolve::{
     create_merge_write, find_origin, has_changed_value, is_replaceable_merge, list_mergeable_heads,
 };
 use crate::plan::text::{
-    MergedText, has_conflict_markers, merge_modes, merge_texts, split_marked_text,
+    ContentKind, MergedText, has_conflict_markers, merge_modes, merge_texts, split_unambiguous_text,
 };
 use crate::plan::{Plan, WorkingFile};
 use crate::remote::depot::Depot;
@@ -28,6 +31,12 @@ const INCOMPLETE_MERGE_MESSAGE: &str = "It lacks merged edits that overlap nothi
 
 const MODE_CONFLICT_MESSAGE: &str = "Only some of its versions are executable, and no common ancestor \
     shows which changed. Give the working file the right mode, and run `deltastore resolve PATH`.";
+
+const UNCLEAR_MARKERS_MESSAGE: &str = "A set of its conflict markers is incomplete, or has a second \
+    line `=======`. Decide that conflict in an editor, and run the command again.";
+
+const LARGE_TEXT_MESSAGE: &str = "A version of it exceeds the 64 MiB that can be merged by lines. Add \
+    --take ID to keep one head, or --force to keep the working file, and drop the other heads' edits.";
 
 /// The texts of a merge whose edits overlap.
 pub struct MergeInputs<'a> {
@@ -239,7 +248,9 @@ async fn reopen_merge(
     heads: &[Head],
     source: Option<&MergeSource>,
 ) -> Result<Option<MergedHeads>> {
-    let Some((bytes, mode)) = read_working_text(workspace, working)? else { return Ok(None) };
+    let Some(local) = &working.local else { return Ok(None) };
+    let Some(bytes) = read_marked_text(workspace, local)? else { return Ok(None) };
+    let mode = local.value.mode;
     let merged = match source.filter(|source| source.merged_hash == ContentHash::compute(&bytes)) {
         Some(MergeSource { origin, text: Some(text), .. }) => {
             merge_into_edit(depot, &working.key, ((text.to_vec(), mode), origin), heads).await?
@@ -247,7 +258,7 @@ async fn reopen_merge(
         _ => None,
     };
     let split_text =
-        || split_marked_text(&bytes).map(|[base, ours, theirs]| (ours, vec![[base, theirs]]));
+        || split_unambiguous_text(&bytes).map(|[base, ours, theirs]| (ours, vec![[base, theirs]]));
     let inputs = merged.map(|merged| (merged.ours, merged.steps)).or_else(split_text);
     let text = MergedText { bytes, has_conflicts: true };
     Ok(inputs.map(|(ours, steps)| MergedHeads {
@@ -311,6 +322,23 @@ async fn start_merge(
     )))
 }
 
+/// Returns whether `working` is text that may lack the edits of `heads`, and is too large for a merge
+/// with them.
+fn is_too_large_to_merge(
+    workspace: &Workspace,
+    working: &WorkingFile,
+    heads: &[Head],
+) -> Result<bool> {
+    let Some(local) = &working.local else { return Ok(false) };
+    let known =
+        [Some(local.value), working.file.get_base_value()].map(|value| Some(value?.content));
+    let contents = heads.iter().filter_map(|head| Some(head.base.value?.content));
+    let size_max =
+        contents.filter(|&content| !known.contains(&Some(content))).map(|c| c.size).max();
+    Ok(size_max.is_some_and(|size| size.max(local.value.content.size) > TEXT_BYTES_MAX)
+        && classify_local_content(workspace, local)? != ContentKind::Binary)
+}
+
 /// Writes the merge of each of `files` that is text and is not lockable. Adds to `report` the files
 /// that were merged, and those that need a decision.
 pub async fn merge_files(
@@ -334,11 +362,7 @@ pub async fn merge_files(
             let Some(mut merged) =
                 reopen_merge(workspace, depot, &working, &heads, source.as_ref()).await?
             else {
-                report.add_refusal(
-                    path,
-                    "A set of its conflict markers is incomplete. Remove the rest of that set, and \
-                     run the command again.",
-                );
+                report.add_refusal(path, UNCLEAR_MARKERS_MESSAGE);
                 continue;
             };
             merged.has_edits = !is_replaceable_merge(&working);
@@ -355,6 +379,9 @@ pub async fn merge_files(
             sides.file.shown_heads.extend(list_deleted_edits(depot, &working).await?);
             let heads = sides.file.shown_heads.clone();
             let Some((merged, start)) = start_merge(workspace, depot, &sides, &heads).await? else {
+                if !options.is_forced && is_too_large_to_merge(workspace, &sides, &heads)? {
+                    report.add_refusal(path, LARGE_TEXT_MESSAGE);
+                }
                 continue;
             };
             source = Some(start);

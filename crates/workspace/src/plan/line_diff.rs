@@ -1,0 +1,213 @@
+//! The line diff under merges, `blame` and `diff`. See journal/decisions/line-diff.md.
+//!
+//! The histogram diff keeps similar records apart, but its cost is quadratic. So a long text is first
+//! split at the lines that are unique in both versions.
+
+use std::hash::Hash;
+use std::ops::Range;
+
+use gix_imara_diff::sources::byte_lines;
+use gix_imara_diff::{Algorithm, Diff, InternedInput, Token};
+
+/// The most lines of both versions together that the histogram diff gets.
+const HISTOGRAM_LINES_MAX: usize = 2048;
+const SPLIT_DEPTH_MAX: usize = 4;
+/// With more changed lines, the Myers diff ends its search and takes any alignment.
+const EXACT_MYERS_LINES_MAX: u32 = 512;
+
+/// The line indexes `old` are replaced by `new`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Hunk {
+    pub old: Range<usize>,
+    pub new: Range<usize>,
+}
+
+/// What becomes of a long range with many changes and no unique line.
+#[derive(Clone, Copy, PartialEq)]
+pub enum InexactRange {
+    /// Equal lines are matched, although they may be those of different records.
+    Align,
+    /// It is one hunk, so every other edit of it conflicts.
+    Replace,
+}
+
+/// Returns the hunks in order. At least one unchanged line separates two of them.
+pub fn diff_lines(old: &[u8], new: &[u8], inexact_range: InexactRange) -> Vec<Hunk> {
+    let mut differ = Differ { inexact_range, hunks: Vec::new() };
+    if old != new {
+        differ.diff_range(&InternedInput::new(byte_lines(old), byte_lines(new)), [0, 0], 0);
+    }
+    differ.hunks
+}
+
+/// How often each version has a line, up to 255.
+type LineCounts = Vec<[u8; 2]>;
+
+fn count_lines<T: Eq + Hash>(input: &InternedInput<T>) -> LineCounts {
+    let mut counts = vec![[0_u8; 2]; input.interner.num_tokens() as usize];
+    for (side, tokens) in [&input.before, &input.after].into_iter().enumerate() {
+        for token in tokens {
+            let count = &mut counts[token.0 as usize][side];
+            *count = count.saturating_add(1);
+        }
+    }
+    counts
+}
+
+/// Returns the old and the new index of the most unique lines that have one order in both versions.
+fn find_anchors<T>(input: &InternedInput<T>, counts: &LineCounts) -> Vec<[usize; 2]> {
+    let mut new_indexes = vec![0; counts.len()];
+    (0_u32..).zip(&input.after).for_each(|(index, token)| new_indexes[token.0 as usize] = index);
+    let unique_lines =
+        (0_u32..).zip(&input.before).filter(|(_, token)| counts[token.0 as usize] == [1, 1]);
+    // Each line's indexes and its predecessor in `lines`; and the last line of the best sequence of
+    // each length.
+    let (mut lines, mut ends) = (Vec::<([u32; 2], Option<u32>)>::new(), Vec::<(u32, u32)>::new());
+    for (old_index, token) in unique_lines {
+        let new_index = new_indexes[token.0 as usize];
+        let length = match ends.last() {
+            Some(&(last_index, _)) if last_index < new_index => ends.len(),
+            _ => ends.partition_point(|&(end_index, _)| end_index < new_index),
+        };
+        let end = (new_index, lines.len() as u32);
+        lines.push(([old_index, new_index], length.checked_sub(1).map(|length| ends[length].1)));
+        match ends.get_mut(length) {
+            Some(slot) => *slot = end,
+            None => ends.push(end),
+        }
+    }
+    let sequence = std::iter::successors(ends.last().map(|end| end.1), |&i| lines[i as usize].1);
+    let mut anchors = Vec::from_iter(sequence.map(|i| lines[i as usize].0.map(|i| i as usize)));
+    anchors.reverse();
+    anchors
+}
+
+struct Differ {
+    inexact_range: InexactRange,
+    hunks: Vec<Hunk>,
+}
+
+impl Differ {
+    fn add_hunk(&mut self, starts: [usize; 2], old: Range<usize>, new: Range<usize>) {
+        let shift_range = |range: Range<usize>, start| range.start + start..range.end + start;
+        self.hunks
+            .push(Hunk { old: shift_range(old, starts[0]), new: shift_range(new, starts[1]) });
+    }
+
+    /// Adds the hunks of `input`, whose first lines have the indexes `starts` in the whole texts.
+    fn diff_range<T: Eq + Hash>(
+        &mut self,
+        input: &InternedInput<T>,
+        starts: [usize; 2],
+        depth: usize,
+    ) {
+        let ends = [input.before.len(), input.after.len()];
+        if ends[0] + ends[1] <= HISTOGRAM_LINES_MAX {
+            return self.run_algorithm(Algorithm::Histogram, input, starts);
+        }
+        let counts = count_lines(input);
+        let anchors = find_anchors(input, &counts);
+        if anchors.is_empty() || depth == SPLIT_DEPTH_MAX {
+            return self.run_algorithm(Algorithm::Myers, input, starts);
+        }
+        let (mut next, mut part) = ([0, 0], InternedInput::<u32>::default());
+        for [old_end, new_end] in anchors.into_iter().chain([ends]) {
+            let [old_start, new_start] = std::mem::replace(&mut next, [old_end + 1, new_end + 1]);
+            let (old, new) = (&input.before[old_start..old_end], &input.after[new_start..new_end]);
+            let is_unmatched =
+                |tokens: &[Token]| tokens.iter().all(|token| counts[token.0 as usize].contains(&0));
+            if old == new {
+                continue;
+            } else if is_unmatched(old) || is_unmatched(new) {
+                self.add_hunk(starts, old_start..old_end, new_start..new_end);
+                continue;
+            }
+            // The cost of a diff grows with the number of interned lines.
+            part.interner = gix_imara_diff::Interner::new(old.len() + new.len());
+            part.update_before(old.iter().map(|token| token.0));
+            part.update_after(new.iter().map(|token| token.0));
+            self.diff_range(&part, [starts[0] + old_start, starts[1] + new_start], depth + 1);
+        }
+    }
+
+    fn run_algorithm<T>(
+        &mut self,
+        algorithm: Algorithm,
+        input: &InternedInput<T>,
+        starts: [usize; 2],
+    ) {
+        let mut diff = Diff::compute(algorithm, input);
+        diff.postprocess_no_heuristic(input);
+        let mut hunks = Vec::from_iter(diff.hunks());
+        if self.inexact_range == InexactRange::Replace
+            && algorithm == Algorithm::Myers
+            && diff.count_removals() + diff.count_additions() > EXACT_MYERS_LINES_MAX
+            && let [first, .., last] = &mut hunks[..]
+        {
+            (first.before.end, first.after.end) = (last.before.end, last.after.end);
+            hunks.truncate(1);
+        }
+        let convert_range = |range: Range<u32>| range.start as usize..range.end as usize;
+        for hunk in hunks {
+            self.add_hunk(starts, convert_range(hunk.before), convert_range(hunk.after));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    fn join_lines(values: &[u32]) -> Vec<u8> {
+        values.iter().flat_map(|value| format!("{value}\n").into_bytes()).collect()
+    }
+
+    #[test]
+    fn hunks_turn_the_old_text_into_the_new() {
+        for seed in 0..120 {
+            let mut random = StdRng::seed_from_u64(seed);
+            let line_count = [30, 3000][seed as usize % 2];
+            let value_count = [3, 1000, 1 << 30][seed as usize % 3];
+            let old = Vec::from_iter((0..line_count).map(|_| random.random_range(0..value_count)));
+            let mut new = old.clone();
+            for _ in 0..random.random_range(1..line_count / 3) {
+                let index = random.random_range(0..new.len() - 2);
+                match random.random_range(0..3) {
+                    0 => new.insert(index, random.random_range(0..value_count)),
+                    1 => _ = new.remove(index),
+                    _ => new.swap(0, index),
+                }
+            }
+            for inexact_range in [InexactRange::Align, InexactRange::Replace] {
+                let hunks = diff_lines(&join_lines(&old), &join_lines(&new), inexact_range);
+                assert!(hunks.windows(2).all(|pair| pair[0].old.end < pair[1].old.start));
+                let mut patched = old.clone();
+                for hunk in hunks.into_iter().rev() {
+                    patched.splice(hunk.old, new[hunk.new].iter().copied());
+                }
+                assert_eq!(patched, new, "seed={seed}");
+            }
+        }
+    }
+
+    /// Either diff of the library alone would exceed the timeout of a test.
+    #[test]
+    fn a_change_of_every_other_line_of_a_long_text_is_aligned() {
+        let old = Vec::from_iter(0..600_000);
+        let new = Vec::from_iter(old.iter().map(|value| value + value % 2 * 1_000_000));
+        let hunks = diff_lines(&join_lines(&old), &join_lines(&new), InexactRange::Replace);
+        let lines = (1..600_000).step_by(2).map(|index| index..index + 1);
+        assert!(hunks.into_iter().eq(lines.map(|old| Hunk { new: old.clone(), old })));
+    }
+
+    #[test]
+    fn many_changes_without_a_unique_line_are_one_hunk_for_a_merge() {
+        let mut random = StdRng::seed_from_u64(1);
+        let [old, new] =
+            [(); 2].map(|()| join_lines(&[(); 4000].map(|()| random.random_range(0..8))));
+        assert_eq!(diff_lines(&old, &new, InexactRange::Replace).len(), 1);
+        assert!(diff_lines(&old, &new, InexactRange::Align).len() > 100);
+    }
+}
