@@ -24,12 +24,14 @@ pub trait Disk: Send + Sync + 'static {
     fn list_directory(&self, directory: &str) -> io::Result<Vec<String>>;
     /// Removes `name`. Open handles stay readable.
     fn remove_file(&self, name: &str) -> io::Result<()>;
-    /// Atomically replaces `to` with `from`, and creates the directory of `to` if necessary.
+    /// Atomically replaces `to` with `from`. A move into a subdirectory creates that if necessary, and
+    /// a crash or an error may leave the file under both names.
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()>;
     /// Makes earlier creations, removals and renames durable.
     fn sync_directory(&self) -> io::Result<()>;
     fn get_free_bytes(&self) -> io::Result<u64>;
     /// Like `get_free_bytes`, but 0 without a free inode. Existing files can then still grow.
+    /// Fails with `ErrorKind::NotFound` once the directory was unmounted, emptied or replaced.
     fn get_new_file_bytes(&self) -> io::Result<u64> {
         self.get_free_bytes()
     }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
+use std::io::ErrorKind::{AlreadyExists, NotADirectory, NotFound};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -18,10 +19,14 @@ const LOCK_FILE_NAME: &str = "LOCK";
 type SyncDirectory = fn(&Path) -> io::Result<()>;
 
 pub struct SystemDisk {
+    /// Leads to the directory that was opened, also after it was unmounted, moved or covered.
     path: PathBuf,
+    /// The handle on which `path` relies.
+    _directory: Option<File>,
+    configured_path: PathBuf,
     sync_directory: SyncDirectory,
     /// The operating system releases the lock when this handle closes or the process ends.
-    _lock: File,
+    lock: File,
     block_loader: Arc<BlockLoader>,
     counters: Arc<Counters>,
 }
@@ -58,24 +63,43 @@ impl SystemDisk {
     }
 
     fn open_with(path: &Path, sync_directory: SyncDirectory) -> io::Result<Self> {
-        let path = std::path::absolute(path)?;
-        let lock = create_directories(&path, sync_directory).and_then(|()| lock_directory(&path));
-        let lock = lock.map_err(|error| {
-            let message = format!("cannot open data directory {}: {error}", path.display());
-            io::Error::new(error.kind(), message)
+        let configured_path = std::path::absolute(path)?;
+        let open = || {
+            create_directories(&configured_path, sync_directory)?;
+            let (path, directory) = pin_directory(&configured_path)?;
+            Ok((lock_directory(&path)?, path, directory))
+        };
+        let (lock, path, directory) = open().map_err(|error: io::Error| {
+            let name = configured_path.display();
+            io::Error::new(error.kind(), format!("cannot open data directory {name}: {error}"))
         })?;
         // Only its owner can change a directory's mode. New files are private all the same.
         #[cfg(unix)]
         if let Err(error) = platform::restrict_directory(&path) {
-            tracing::warn!(%error, "cannot make data directory {} private", path.display());
+            tracing::warn!(%error, "cannot make data directory {} private", configured_path.display());
         }
         Ok(Self {
             path,
+            _directory: directory,
+            configured_path,
             sync_directory,
-            _lock: lock,
+            lock,
             block_loader: Arc::default(),
             counters: Arc::default(),
         })
+    }
+
+    /// Fails with `ErrorKind::NotFound` if the directory was emptied, or its path no longer leads to it.
+    pub fn check_identity(&self) -> io::Result<()> {
+        let lock = self.lock.metadata()?;
+        match self.configured_path.join(LOCK_FILE_NAME).metadata() {
+            Ok(found) if platform::is_same_file(&found, &lock) => Ok(()),
+            Err(error) if !matches!(error.kind(), NotFound | NotADirectory) => Err(error),
+            _ => {
+                let name = self.configured_path.display();
+                Err(io::Error::new(NotFound, format!("{name} was unmounted, emptied or replaced")))
+            }
+        }
     }
 
     /// Returns how many syncs of this directory's files have ended, with or without an error.
@@ -96,6 +120,39 @@ impl SystemDisk {
     fn get_subdirectory(&self, name: &str) -> Option<PathBuf> {
         name.rsplit_once('/').map(|(directory, _)| self.path.join(directory))
     }
+
+    /// Keeps the name `from` until `to` is durable. A file system without a journal may store the
+    /// two directories of a rename in any order.
+    fn move_into_subdirectory(&self, from: &Path, to: &Path, directory: &Path) -> io::Result<()> {
+        create_directories(directory, self.sync_directory).map_err(normalize_error)?;
+        let linked = fs::hard_link(from, to).or_else(|error| match error.kind() {
+            // A crash has left both names.
+            AlreadyExists => fs::remove_file(to).and_then(|()| fs::hard_link(from, to)),
+            _ => Err(error),
+        });
+        if linked.is_err() {
+            // Some volumes, such as exFAT and SMB shares, have no hard links.
+            return fs::rename(from, to).and_then(|()| (self.sync_directory)(directory));
+        }
+        (self.sync_directory)(directory)?;
+        fs::remove_file(from)
+    }
+}
+
+/// Returns a path that the kernel resolves through the returned handle, as it does for `openat`.
+#[cfg(target_os = "linux")]
+fn pin_directory(path: &Path) -> io::Result<(PathBuf, Option<File>)> {
+    let directory = File::open(path)?;
+    let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&directory));
+    if !Path::new(&path).is_dir() {
+        return Err(io::Error::other(format!("{path} is absent; mount /proc")));
+    }
+    Ok((path.into(), Some(directory)))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn pin_directory(path: &Path) -> io::Result<(PathBuf, Option<File>)> {
+    Ok((path.into(), None))
 }
 
 /// Creates `path` and its missing ancestors durably, for their owner alone.
@@ -107,7 +164,7 @@ fn create_directories(path: &Path, sync_directory: SyncDirectory) -> io::Result<
     let path = std::path::absolute(path)?;
     let missing = Vec::from_iter(path.ancestors().take_while(|ancestor| !ancestor.is_dir()));
     if let Some(cause) = missing.last().and_then(|outermost| describe_obstacle(outermost)) {
-        return Err(io::Error::new(io::ErrorKind::NotADirectory, cause));
+        return Err(io::Error::new(NotADirectory, cause));
     }
     let mut builder = fs::DirBuilder::new();
     #[cfg(unix)]
@@ -200,10 +257,11 @@ impl Disk for SystemDisk {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        if let Some(path) = self.get_subdirectory(to) {
-            create_private_directory(&path).map_err(normalize_error)?;
+        let (from_path, to_path) = (self.path.join(from), self.path.join(to));
+        match self.get_subdirectory(to) {
+            Some(directory) => self.move_into_subdirectory(&from_path, &to_path, &directory),
+            None => fs::rename(from_path, to_path),
         }
-        fs::rename(self.path.join(from), self.path.join(to))
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -216,6 +274,7 @@ impl Disk for SystemDisk {
 
     #[cfg(unix)]
     fn get_new_file_bytes(&self) -> io::Result<u64> {
+        self.check_identity()?;
         let volume = rustix::fs::statvfs(&self.path)?;
         // A file system without a limit, such as Btrfs, reports no inodes at all.
         let has_inode = volume.f_favail > 0 || volume.f_files == 0;
@@ -304,13 +363,17 @@ impl DiskFile for SystemFile {
 
 #[cfg(unix)]
 mod platform {
-    use std::fs::File;
+    use std::fs::{File, Metadata};
     use std::io;
-    use std::os::unix::fs::PermissionsExt;
+    use std::os::unix::fs::{MetadataExt, PermissionsExt};
     use std::path::Path;
 
     pub fn sync_directory(path: &Path) -> io::Result<()> {
         File::open(path)?.sync_all()
+    }
+
+    pub fn is_same_file(left: &Metadata, right: &Metadata) -> bool {
+        (left.dev(), left.ino()) == (right.dev(), right.ino())
     }
 
     /// Removes the rights of other users, unless the directory is shared on purpose, like /tmp.
@@ -326,7 +389,7 @@ mod platform {
 
 #[cfg(windows)]
 mod platform {
-    use std::fs::OpenOptions;
+    use std::fs::{Metadata, OpenOptions};
     use std::io;
     use std::os::windows::fs::OpenOptionsExt;
     use std::path::Path;
@@ -337,5 +400,34 @@ mod platform {
     pub fn sync_directory(path: &Path) -> io::Result<()> {
         let mut options = OpenOptions::new();
         options.write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)?.sync_all()
+    }
+
+    /// The standard library exposes no file id here.
+    pub fn is_same_file(left: &Metadata, right: &Metadata) -> bool {
+        left.created().ok() == right.created().ok()
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use super::*;
+
+    /// A power loss at this sync may keep the changes of only one of the two directories.
+    fn fail_subdirectory_sync(path: &Path) -> io::Result<()> {
+        if path.ends_with("shard") { Err(io::Error::from_raw_os_error(crate::EIO)) } else { Ok(()) }
+    }
+
+    #[test]
+    fn moved_file_keeps_its_name_until_the_subdirectory_is_synced() {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = SystemDisk::open_with(directory.path(), fail_subdirectory_sync).unwrap();
+        disk.open_file("file").unwrap();
+        disk.rename_file("file", "shard/file").unwrap_err();
+        assert_eq!(disk.list_files().unwrap(), ["file"]);
+        drop(disk);
+        let disk = SystemDisk::open(directory.path()).unwrap();
+        disk.rename_file("file", "shard/file").unwrap();
+        assert!(disk.list_files().unwrap().is_empty());
+        assert_eq!(disk.list_directory("shard/").unwrap(), ["file"]);
     }
 }

@@ -168,3 +168,22 @@ fn error_names_a_dangling_link_or_a_file_in_the_data_directory_path() {
     }
     assert!(!target.exists());
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn files_stay_in_the_opened_directory_after_its_path_was_taken_over() {
+    use deltastore_runtime::Disk;
+
+    let parent = tempfile::tempdir().unwrap();
+    let [path, moved_path] = ["data", "moved"].map(|name| parent.path().join(name));
+    let disk = SystemDisk::open(&path).unwrap();
+    disk.check_identity().unwrap();
+    std::fs::rename(&path, &moved_path).unwrap();
+    let other_disk = SystemDisk::open(&path).unwrap();
+    disk.open_file("part").unwrap();
+    disk.rename_file("part", "large").unwrap();
+    assert!(moved_path.join("large").exists());
+    assert!(other_disk.list_files().unwrap().is_empty());
+    assert_eq!(disk.check_identity().unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(disk.get_new_file_bytes().unwrap_err().kind(), ErrorKind::NotFound);
+}

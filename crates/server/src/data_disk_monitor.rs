@@ -1,6 +1,6 @@
-//! Pauses a node while the disk of its `data_directory` hangs.
+//! Pauses a node while the disk of its `data_directory` hangs, and ends it if that directory is gone.
 //!
-//! Such a node can acknowledge nothing, but peers and clients fail over only from one that answers
+//! A hung node can acknowledge nothing, but peers and clients fail over only from one that answers
 //! no probe. A pause is within the fault model, and needs no recovery. See
 //! `journal/decisions/hung-disks.md`.
 
@@ -99,6 +99,13 @@ fn run_probes(disk: &SystemDisk, probe_count: &AtomicU64) {
     let mut file = None;
     loop {
         thread::sleep(PROBE_INTERVAL);
+        if let Err(error) = disk.check_identity()
+            && error.kind() == io::ErrorKind::NotFound
+        {
+            // The open files still take writes, which no restart would find.
+            tracing::error!("data_directory={error}; the node exits");
+            std::process::exit(1);
+        }
         file = file.or_else(|| disk.create_temporary_file().ok());
         let _ = match &file {
             Some(file) => file.write_all_at(&[0], 0).and_then(|()| file.sync()),

@@ -285,3 +285,24 @@ async def test_site_saves_while_a_data_disk_hangs_and_the_node_resumes(tmp_path,
         await run_cli(node.client, "clone", "game/", tmp_path / "clone", HOME=str(tmp_path))
         for index, workspace in enumerate(workspaces):
             assert (tmp_path / f"clone/{index}/0").read_bytes() == (workspace / "0").read_bytes()
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+async def test_node_exits_once_its_data_directory_is_gone(is_moved):
+    async with open_dev(sites=2) as cluster:
+        node = cluster.nodes[0]
+        version = await node.client.save_file("game/level", b"level")
+        directory = Path(node.data_directory)
+        if is_moved:
+            directory.rename(f"{directory}.moved")
+        else:
+            (directory / "LOCK").unlink()
+
+        async def find_process_problem():
+            return "the node is still running" if node.process.is_running() else None
+
+        await wait_until(find_process_problem)
+        assert not await find_log_problem(cluster, "was unmounted, emptied or replaced")
+        cluster.restart_nodes([node])
+        await cluster.wait_until_converged()
+        await node.client.check_version(version)

@@ -1,7 +1,7 @@
 //! Moves attachments into subdirectories, so that the directory which a start lists stays small.
 //!
 //! Only those below a stored watermark move. Recovery never cuts the log there, so it need not look
-//! at the subdirectories. A crash leaves a file under one of its two names, and both are valid.
+//! at the subdirectories. A crash leaves a file under one or both of its two names, which are both valid.
 
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -14,7 +14,8 @@ use crate::Result;
 
 /// This many attachments share the syncs of one watermark.
 const BATCH_COUNT_MIN: usize = 32;
-const STEP_COUNT_MAX: usize = 256;
+/// Each move syncs a subdirectory.
+const STEP_COUNT_MAX: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Sharding {
