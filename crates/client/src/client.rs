@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_cache::ContentCache;
-use deltastore_model::api::{Identity, LayoutReply};
+use deltastore_model::api::{Grant, Identity, LayoutReply, MINIMAL_PREFERENCE, header};
 pub(crate) use deltastore_system::run_blocking;
 use hyper::Method;
 use parking_lot::RwLock;
@@ -42,6 +42,10 @@ pub struct Client {
 /// Returns a random `Idempotency-Key`.
 pub fn create_idempotency_key() -> String {
     format!("{:032x}", rand::random::<u128>())
+}
+
+pub(crate) fn create_grant_request() -> Request {
+    Request::new(Method::GET, "/v1/whoami").with_header(header::PREFER, MINIMAL_PREFERENCE)
 }
 
 /// Runs `work` on this thread if `is_short`, else on a blocking thread.
@@ -128,6 +132,12 @@ impl Client {
     /// Returns the user and the rights of the token.
     pub async fn get_identity(&self) -> Result<Identity> {
         self.get_json("/v1/whoami").await
+    }
+
+    /// Returns the user, prefixes and flags of the token. The cost does not depend on the access rules.
+    pub async fn get_grant(&self) -> Result<Grant> {
+        let identity: Identity = self.request_json(Route::Any, create_grant_request()).await?;
+        Ok(identity.grant)
     }
 
     /// Returns the layout as a node of this site has it now.

@@ -35,8 +35,6 @@ const PROBE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A node that has replied within this time is not suspected on the report of another.
 const REPORT_AGE_MAX: Duration = Duration::from_secs(2);
 const PROBE_TARGET: &str = "/healthz";
-/// A trivial request whose reply names the unreachable nodes, which only a user may know.
-const REPORT_TARGET: &str = "/v1/whoami";
 /// The reads, and the other requests, that await one node's reply. Each needs a connection, so
 /// without a limit every delay of the node would be followed by a burst of handshakes.
 const REQUEST_COUNT_MAX: usize = 128;
@@ -211,7 +209,8 @@ impl Endpoint {
         }
         let silence_time = self.wait_until_silent(transport, timeout).await;
         if !self.is_suspect() {
-            let request = Request::new(Method::GET, REPORT_TARGET);
+            // The reply names the unreachable nodes, which only a user may know.
+            let request = crate::client::create_grant_request();
             // Reading the body keeps the connection for the next attempt.
             transport.send_now(other, &request).await.ok()?.read_body(1 << 20).await.ok()?;
         }

@@ -290,7 +290,7 @@ impl Planner<'_> {
     /// Extends `purged_blob_ids`, and returns whether the plans have a blob that it lacked.
     async fn add_purged_blobs(&mut self) -> Result<bool> {
         // A run without the import right saves nothing.
-        if self.client.get_identity().await?.grant.import {
+        if self.client.get_grant().await?.import {
             let commits = self.repository.list_commit_ids(&list_tips(&self.plans));
             self.purges.commits = commits.map_err(describe_git_error)?;
             self.purges.update_contents(self.client).await?;
@@ -333,7 +333,7 @@ impl Planner<'_> {
         }
         // The first save would be refused only after the claims, which bind later runs.
         if self.plans.iter().any(Plan::has_unsaved_versions)
-            && !self.client.get_identity().await?.grant.import
+            && !self.client.get_grant().await?.import
         {
             let message = "the token may not set author or time (the import right), so nothing was \
                            imported; ask an operator for a token with that right";

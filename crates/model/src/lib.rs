@@ -17,6 +17,8 @@ mod nested_paths;
 mod operation;
 mod origin;
 mod path;
+mod path_filter;
+mod path_graph;
 mod path_range;
 mod path_rights;
 mod path_set;
@@ -55,10 +57,12 @@ pub use operation::{
     OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE, OperationMark, is_operation_attribute,
 };
 pub use origin::{InheritedFileIds, Origin, ParentFile};
-pub use path::{FilePath, PathPrefix, fold_path, normalize_text};
+pub use path::{FilePath, PathPrefix, fold_path, normalize_text, spell_folded_path};
+pub use path_filter::{ExclusionLayer, PathFilter, RightsDetail};
+pub use path_graph::{NodeIndex, PathGraph, PathGraphBuilder};
 pub use path_range::PathRange;
 pub use path_rights::PathRights;
-pub use path_set::PathSet;
+pub use path_set::{PathRun, PathSet};
 pub use shelf::{ShelfName, ShelfTarget};
 pub use tree_page::{
     TREE_PAGE_CONTENT_TYPE, TreePageHeader, decode_tree_page, decode_tree_page_header,

@@ -239,6 +239,21 @@ impl PathPrefix {
     }
 }
 
+/// Returns a spelling that folds to `key`. That is `key` itself, unless it has a letter such as `J̌`,
+/// which composes with its accent only in lower case.
+pub fn spell_folded_path(key: &str) -> String {
+    if key.is_ascii() || fold_path(key) == key {
+        return key.into();
+    }
+    let mut spelling = String::new();
+    for (index, character) in key.char_indices().rev() {
+        let folds_back = |first: &char| fold_path(&format!("{first}{spelling}")) == key[index..];
+        let first = [character].into_iter().chain(character.to_uppercase()).find(folds_back);
+        spelling.insert(0, first.unwrap_or(character));
+    }
+    spelling
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -19,15 +19,15 @@ fn is_directory(key: &str) -> bool {
 
 impl PathRights {
     /// Returns the keys that start with the folded `prefix`, in ascending order.
-    pub fn list_keys<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a str, bool)> {
+    pub fn list_keys<'a>(&'a self, prefix: &str) -> impl Iterator<Item = (&'a str, bool)> {
         let entries = self.0.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
         entries
             .map(|(key, value)| (&**key, *value))
             .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
-    pub fn get_key_count(&self) -> usize {
-        self.0.len()
+    pub(crate) fn insert_key(&mut self, key: &str, value: bool) {
+        self.0.insert(key.into(), value);
     }
 
     /// Returns the value of the innermost directory of the folded `prefix`.
@@ -69,25 +69,13 @@ impl PathRights {
     }
 
     /// The inverse of `get_subtree`.
-    pub fn replace_subtree(&mut self, directory: &str, subtree: Self) {
+    fn replace_subtree(&mut self, directory: &str, subtree: Self) {
         for key in Vec::from_iter(self.list_keys(directory).map(|(key, _)| key.to_owned())) {
             self.0.remove(&key);
         }
         self.0.insert(directory.into(), false);
         self.0
             .extend(subtree.0.into_iter().map(|(key, value)| (format!("{directory}{key}"), value)));
-    }
-
-    /// Returns only the keys that concern the paths that start with the folded `prefix`.
-    pub fn select_prefix(&self, prefix: &str) -> Self {
-        let ends = prefix.match_indices('/').map(|(index, _)| index + 1).chain([0]);
-        let ancestors = ends.filter_map(|end| Some((&prefix[..end], *self.0.get(&prefix[..end])?)));
-        Self(
-            ancestors
-                .chain(self.list_keys(prefix))
-                .map(|(key, value)| (key.into(), value))
-                .collect(),
-        )
     }
 
     /// Returns the files for whose two values `is_included` is true, without redundant keys.
@@ -123,6 +111,8 @@ impl PathRights {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::PathFilter;
+    use crate::RightsDetail::AllKeys;
 
     const RIGHTS: [&str; 8] = ["", "a", "a/", "a.b", "a/b", "a/b/", "a/b/c", "ab"];
     const PATHS: [&str; 10] =
@@ -147,7 +137,7 @@ mod tests {
                     rights.contains(path),
                     rights.to_path_set().contains(path),
                     reduced.to_path_set().contains(path),
-                    rights.select_prefix(path).contains(path),
+                    PathFilter::default().list_rights(&rights, path, AllKeys).0.contains(path),
                     path.strip_prefix("a/")
                         .map_or(expected, |rest| rights.get_subtree("a/").contains(rest)),
                 ];

@@ -103,7 +103,9 @@ impl Site {
     async fn fetch_caller(&self, credentials: HeaderMap) -> Result<Caller> {
         self.metrics.authorizations.inc();
         let request = (Method::GET, Uri::from_static("/v1/whoami"));
-        let (mut headers, _) = self.send_read(&credentials, request, Bytes::new()).await?;
+        let mut request_headers = credentials.clone();
+        request_headers.insert(header::PREFER, HeaderValue::from_static(api::MINIMAL_PREFERENCE));
+        let (mut headers, _) = self.send_read(&request_headers, request, Bytes::new()).await?;
         let scope = headers.remove(header::READ_SCOPE).ok_or_else(|| {
             ErrorCode::Unavailable.with_message(
                 "the proxy's site named no read scope; retry, and upgrade the site if this persists",

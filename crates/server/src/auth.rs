@@ -1,6 +1,7 @@
 //! Tokens, rights, revocation, access rules and submit policies.
 
 mod access_log;
+mod evaluation;
 mod policies;
 mod records;
 mod revocations;

@@ -61,7 +61,7 @@ async fn find_first_entry(node: &Node, prefix: &PathPrefix) -> Result<Option<Ent
     while !numbers.is_empty() {
         let filter = ChangeFilter {
             depot: depot.into(),
-            ranges: vec![range.clone()],
+            paths: [range.clone()].into_iter().collect(),
             author: None,
             times_us: i64::MIN..=i64::MAX,
             numbers,

@@ -99,7 +99,7 @@ impl Call {
         let Service { node, secret, .. } = &*self.service;
         let layout = node.get_layout();
         let history = (layout.epoch, layout.random_id, &layout.restores, &layout.recovery_ids);
-        let reads = postcard::to_stdvec(&(self.principal.get_readable_paths(), history)).ok()?;
+        let reads = postcard::to_stdvec(&(self.principal.compute_read_digest(""), history)).ok()?;
         let [reads, purges] = [&reads[..], &node.get_purge_digest().0]
             .map(|value| secret.mask_value(&[header::READ_SCOPE.as_bytes(), value].concat()));
         Some(format!("{:.32}.{:.32}", reads.to_hex(), purges.to_hex()))

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use deltastore_model::fold_path;
+pub use deltastore_model::spell_folded_path as spell_key;
 
 /// Splits `path` into its directory, which is empty for the root, and its name.
 pub fn split_path(path: &str) -> (&str, &str) {
@@ -48,23 +48,10 @@ pub fn quote_argument(text: &str) -> String {
     format!("'{}'", text.replace('\'', r"'\''"))
 }
 
-/// Returns a spelling that folds to `key`. That is `key` itself, unless it has a letter such as `J̌`,
-/// which composes with its accent only in lower case.
-pub fn spell_key(key: &str) -> String {
-    if key.is_ascii() || fold_path(key) == key {
-        return key.into();
-    }
-    let mut spelling = String::new();
-    for (index, character) in key.char_indices().rev() {
-        let folds_back = |first: &char| fold_path(&format!("{first}{spelling}")) == key[index..];
-        let first = [character].into_iter().chain(character.to_uppercase()).find(folds_back);
-        spelling.insert(0, first.unwrap_or(character));
-    }
-    spelling
-}
-
 #[cfg(test)]
 mod tests {
+    use deltastore_model::fold_path;
+
     use super::*;
 
     #[test]

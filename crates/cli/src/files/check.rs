@@ -174,7 +174,7 @@ pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<Ex
     let prefix = locate_path(prefix, &client).await?;
     let mut report = VerifyReport::default();
     // This comes first, because a damaged catalog would fail the other checks until its repair.
-    if prefix.is_empty() && client.get_identity().await?.grant.admin {
+    if prefix.is_empty() && client.get_grant().await?.admin {
         let results = client.verify_catalogs().await?;
         results.into_iter().for_each(|result| report.add_catalog_result(result));
     }

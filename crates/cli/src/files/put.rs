@@ -106,7 +106,7 @@ async fn is_root_stored(
     let header = ChangeHeader {
         // HTTP drops the white space around a header's value.
         idempotency_key: IdempotencyKey::compute(key.trim_ascii().as_bytes()),
-        author: client.get_identity().await?.grant.user.into(),
+        author: client.get_grant().await?.user.into(),
         message: message.into(),
         authored_time_us: None,
     };

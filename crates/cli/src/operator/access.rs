@@ -214,7 +214,13 @@ fn list_rules(context: &Context) -> anyhow::Result<()> {
     })
 }
 
-fn describe_decision(AccessDecision { allowed, rule, source_path }: &AccessDecision) -> String {
+fn describe_decision(decision: &AccessDecision) -> String {
+    let AccessDecision { allowed, rule, source_path, has_too_many_sources } = decision;
+    if *has_too_many_sources {
+        return "denied, and too many branch mappings lead here to name the rule; `deltastore access \
+                list` shows them, and `access remove-branch` ends one"
+            .into();
+    }
     let Some(RuleDocument { id, rule }) = rule else {
         return "no rule; refused with --use-rules, and otherwise the token's prefixes decide"
             .into();

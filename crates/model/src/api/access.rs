@@ -211,6 +211,9 @@ pub struct AccessDecision {
     pub rule: Option<RuleDocument>,
     /// If the denial maps through branches: the path that `rule` matches.
     pub source_path: Option<String>,
+    /// Whether the path is denied, and has too many branch mappings to name the rule.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_too_many_sources: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -220,11 +223,18 @@ pub struct AccessCheckReply {
     pub write: AccessDecision,
 }
 
+/// With this `Prefer` header, `GET /v1/whoami` omits the `EffectiveRights`.
+pub const MINIMAL_PREFERENCE: &str = "return=minimal";
+
 /// What a token may do under the present rules.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct EffectiveRights {
     pub read: PathRights,
     pub write: PathRights,
+    /// Whether the keys exceeded their limit, so that some directories are wrongly shown as denied. A
+    /// poll has those of its prefix, and is never truncated.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_truncated: bool,
 }
 
 /// The query of `GET /v1/policies`.

@@ -16,16 +16,16 @@ use deltastore_model::limits::{MESSAGE_BYTES_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
     ChangeHeader, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result, Version,
 };
+use deltastore_store::cache::MemoryCache;
 use parking_lot::{Mutex, RwLock};
-use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
+use super::evaluation::{Cached, create_rule_cache};
 use super::rules::RuleSet;
 use super::{Principal, TokenId};
 
 const EDIT_DIRECTORY: &str = "revocations/access/edits/";
 const TIP_NAME: &str = "revocations/access/tip";
-const CACHED_PRINCIPAL_COUNT: usize = 8192;
 
 #[derive(Serialize, Deserialize)]
 struct EditRecord {
@@ -55,7 +55,7 @@ pub struct AccessState {
     request_ids: HashSet<String>,
     /// The applied mappings in order, each with its `EditContent::attempt_id`.
     mappings: Vec<(BranchMapping, Option<String>)>,
-    principals: Cache<TokenId, Arc<Principal>>,
+    principals: MemoryCache<TokenId, Cached<Arc<Principal>>>,
 }
 
 impl AccessState {
@@ -77,7 +77,7 @@ impl AccessState {
             }
         }
         rule_set.policies.compile_patterns();
-        Self { rule_set, request_ids, mappings, principals: Cache::new(CACHED_PRINCIPAL_COUNT) }
+        Self { rule_set, request_ids, mappings, principals: create_rule_cache() }
     }
 
     /// Returns whether `mapping` is the last one, and stays unless `attempt_id` fails.
@@ -108,14 +108,16 @@ impl AccessState {
 
     /// Returns the holder of `token` under these rules.
     pub fn apply_rules(&self, token: &Principal) -> Arc<Principal> {
-        let cached = self.principals.get(&token.token_id);
+        let cached = self.principals.get(&token.token_id).map(|cached| cached.0);
         // A ticket has the id of its token, and fewer rights.
         if let Some(principal) = cached.filter(|cached| cached.identity == token.identity) {
             return principal;
         }
-        let rules = self.rule_set.evaluate_rules(token.get_user());
+        let rules = self.rule_set.evaluate_rules(&token.identity.grant);
+        // The principal keeps its filters also after their eviction.
+        let byte_count = rules.filters.byte_count;
         let principal = Arc::new(token.apply_rules(rules.into()));
-        self.principals.insert(token.token_id, principal.clone());
+        self.principals.insert(token.token_id, Cached(principal.clone(), byte_count));
         principal
     }
 }

@@ -3,31 +3,38 @@
 //! A right ends at a segment boundary: `art` covers the file `art` and everything under `art/`,
 //! but not `artwork/`. The right to write includes the right to read.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, OnceLock};
 
 use deltastore_model::api::{EffectiveRights, IGNORE_FILE, Identity, LOCKABLE_FILE};
 use deltastore_model::limits::AUTHOR_BYTES_MAX;
 use deltastore_model::{
-    Error, ErrorCode, FilePath, PathPrefix, PathRange, PathRights, PathSet, Result, Version,
-    fold_path,
+    Error, ErrorCode, FilePath, PathFilter, PathPrefix, PathRange, PathRights, PathSet, Result,
+    RightsDetail, Version, spell_folded_path,
 };
 
 use super::TokenId;
-use super::rules::UserRules;
+use super::evaluation::{DirectoryFilter, UserRules};
 
 /// The holder of a valid token.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Principal {
     pub identity: Identity,
     pub token_id: TokenId,
-    rights: EffectiveRights,
-    /// `rights.read` as ranges.
-    readable: PathSet,
-    right_depth: usize,
+    /// The most that the token allows. `rules` exclude parts of it.
+    bounds: Arc<Bounds>,
     /// The rules of the user, once they are applied.
     rules: Arc<UserRules>,
-    /// Whether they make `rights` differ from the token's prefixes.
+    /// Whether they make the rights differ from the token's prefixes.
     is_changed_by_rules: bool,
+    can_write_any: OnceLock<bool>,
+}
+
+struct Bounds {
+    read: PathRights,
+    write: PathRights,
+    /// `read` as ranges.
+    readable: PathSet,
 }
 
 pub fn find_common_prefix<'a>(left: &'a str, right: &str) -> &'a str {
@@ -72,62 +79,94 @@ fn parse_rights(texts: &[String]) -> Result<PathRights> {
     Ok(rights)
 }
 
+impl std::fmt::Debug for Principal {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.identity.fmt(formatter)
+    }
+}
+
+impl Bounds {
+    fn new(read: PathRights, write: PathRights) -> Arc<Self> {
+        Arc::new(Self { readable: read.to_path_set(), read, write })
+    }
+}
+
+fn create_key_count_error(prefix: &str) -> Error {
+    ErrorCode::TooLarge.with_message(format!(
+        "the branches under prefix={prefix:?} repeat too many denied paths to list them; use the \
+         prefix of one branch, or end needless mappings with `deltastore access remove-branch`"
+    ))
+}
+
 impl Principal {
     /// Returns a principal with the rights of the prefixes in `identity`.
     pub fn new(identity: Identity) -> Result<Self> {
         let grant = &identity.grant;
         check_name("user", &grant.user)?;
-        let (read, write) = (parse_rights(&grant.read)?, parse_rights(&grant.write)?);
-        let rights = EffectiveRights {
-            read: read.combine_with(&write, |reads, writes| reads || writes),
-            write: write.combine_with(&write, |writes, _| writes),
-        };
-        let token_id = parse_token_id(&identity.id)?;
-        Ok(Self::from_rights(identity, token_id, rights))
-    }
-
-    fn from_rights(identity: Identity, token_id: TokenId, rights: EffectiveRights) -> Self {
-        let depths = rights.read.list_keys("").map(|(key, _)| key.split_terminator('/').count());
-        Self {
+        let (mut read, mut write) = (parse_rights(&grant.read)?, parse_rights(&grant.write)?);
+        read = read.combine_with(&write, |reads, writes| reads || writes);
+        write = write.combine_with(&write, |writes, _| writes);
+        Ok(Self {
+            token_id: parse_token_id(&identity.id)?,
             identity,
-            token_id,
-            readable: rights.read.to_path_set(),
-            right_depth: depths.max().unwrap_or(0),
-            rights,
+            bounds: Bounds::new(read, write),
             rules: Arc::default(),
             is_changed_by_rules: false,
-        }
+            can_write_any: OnceLock::new(),
+        })
     }
 
     /// Decides the rights of a principal of `new` under the `rules` of its user.
     pub(super) fn apply_rules(&self, rules: Arc<UserRules>) -> Self {
-        let grant = &self.identity.grant;
-        let has_prefixes = !grant.read.is_empty() || !grant.write.is_empty();
-        let decide = |own: &PathRights, granted: &PathRights, denied: &PathRights| {
-            let allowed = match (grant.use_rules, has_prefixes) {
-                (false, _) => own,
-                (true, false) => granted,
-                (true, true) => &own.combine_with(granted, |own, granted| own && granted),
-            };
-            allowed.combine_with(denied, |allowed, denied| allowed && !denied)
+        let (grant, mut principal) = (&self.identity.grant, self.clone());
+        if grant.use_rules && grant.read.is_empty() && grant.write.is_empty() {
+            let mut all = PathRights::default();
+            all.set_value("", true);
+            principal.bounds = Bounds::new(all.clone(), all);
+        }
+        let has_exclusion = |bounds: &PathRights, filter: &PathFilter| {
+            bounds.list_keys("").any(|(key, _)| match key.is_empty() || key.ends_with('/') {
+                true => !filter.contains_all(key),
+                false => !filter.contains(key),
+            })
         };
-        let UserRules { granted, denied, .. } = &*rules;
-        let rights = EffectiveRights {
-            read: decide(&self.rights.read, &granted.read, &denied.read),
-            write: decide(&self.rights.write, &granted.write, &denied.write),
-        };
-        let is_changed_by_rules = grant.use_rules || rights != self.rights;
-        let principal = Self::from_rights(self.identity.clone(), self.token_id, rights);
-        Self { rules, is_changed_by_rules, ..principal }
+        let is_changed_by_rules = grant.use_rules
+            || has_exclusion(&self.bounds.read, &rules.filters.read)
+            || has_exclusion(&self.bounds.write, &rules.filters.write);
+        Self { rules, is_changed_by_rules, can_write_any: OnceLock::new(), ..principal }
+    }
+
+    /// See `PathFilter::list_rights`.
+    fn list_read_rights(&self, prefix: &str, detail: RightsDetail) -> (PathRights, bool) {
+        self.rules.filters.read.list_rights(&self.bounds.read, prefix, detail)
     }
 
     /// Returns the identity for a reply, with the rights under the folded `prefix`.
     pub fn describe_identity(&self, prefix: &str) -> Identity {
-        let rights = self.is_changed_by_rules.then(|| EffectiveRights {
-            read: self.rights.read.select_prefix(prefix),
-            write: self.rights.write.select_prefix(prefix),
+        let rights = self.is_changed_by_rules.then(|| {
+            let (read, is_read_complete) = self.list_read_rights(prefix, RightsDetail::AllKeys);
+            let (write, is_write_complete) = self.rules.filters.write.list_rights(
+                &self.bounds.write,
+                prefix,
+                RightsDetail::AllKeys,
+            );
+            EffectiveRights { read, write, is_truncated: !(is_read_complete && is_write_complete) }
         });
         Identity { rights, ..self.identity.clone() }
+    }
+
+    /// Like `describe_identity`, but fails rather than truncate the rights.
+    pub fn describe_complete_identity(&self, prefix: &str) -> Result<Identity> {
+        let identity = self.describe_identity(prefix);
+        match identity.rights.as_ref().is_some_and(|rights| rights.is_truncated) {
+            true => Err(create_key_count_error(prefix)),
+            false => Ok(identity),
+        }
+    }
+
+    /// Returns whether `describe_identity` and `list_hidden_pattern_files` may take long for `prefix`.
+    pub fn has_exclusion_under(&self, prefix: &str) -> bool {
+        self.is_changed_by_rules && !self.rules.filters.write.contains_all(prefix)
     }
 
     pub fn get_user(&self) -> &str {
@@ -144,13 +183,13 @@ impl Principal {
 
     /// Returns whether a rule denies the user some file, which a new branch could inherit.
     pub fn has_read_denial(&self) -> bool {
-        self.rules.has_read_denial
+        self.rules.filters.has_read_denial
     }
 
-    /// Returns whether `self` may read everything that `other` may.
+    /// Returns whether `self` may read everything that `other`, of the same token, may. It can be false
+    /// for any other change of the exclusions too.
     pub fn can_read_as(&self, other: &Self) -> bool {
-        let lost = other.rights.read.combine_with(&self.rights.read, |other, own| other && !own);
-        !lost.contains_any("")
+        !self.is_changed_by_rules || self.compute_read_digest("") == other.compute_read_digest("")
     }
 
     fn get_remedy(&self) -> &'static str {
@@ -175,60 +214,84 @@ impl Principal {
         })
     }
 
-    /// Returns the segments of the longest right. A directory that deep is readable wholly or not at all.
+    /// Returns the segments of the token's longest prefix.
     pub fn get_right_depth(&self) -> usize {
-        self.right_depth
-    }
-
-    pub fn get_readable_paths(&self) -> &PathSet {
-        &self.readable
+        let depths =
+            self.bounds.read.list_keys("").map(|(key, _)| key.split_terminator('/').count());
+        depths.max().unwrap_or(0)
     }
 
     pub fn can_read(&self, path: &FilePath) -> bool {
-        self.readable.contains(path.get_folded())
+        self.bounds.readable.contains(path.get_folded())
+            && self.rules.filters.read.contains(path.get_folded())
     }
 
     pub fn can_read_all(&self, prefix: &PathPrefix) -> bool {
-        self.rights.read.contains_all(prefix.as_str())
+        self.bounds.read.contains_all(prefix.as_str())
+            && self.rules.filters.read.contains_all(prefix.as_str())
     }
 
     /// Returns whether the file or some file in the directory with the folded `path` is readable.
     pub fn can_read_any(&self, path: &str) -> bool {
-        !self.narrow_ranges(&PathRange::for_segments(path)).is_empty()
+        if path.is_empty() || path.ends_with('/') {
+            return self.can_read_under(path);
+        }
+        self.bounds.read.contains(path) && self.rules.filters.read.contains(path)
+            || self.can_read_under(&format!("{path}/"))
     }
 
-    /// Returns the readable parts of `ranges`.
-    pub fn narrow_ranges(&self, ranges: &[PathRange]) -> Vec<PathRange> {
-        ranges.iter().flat_map(|range| self.readable.intersect_range(range)).collect()
+    /// Returns whether some path that starts with the folded `prefix` is readable.
+    pub fn can_read_under(&self, prefix: &str) -> bool {
+        self.rules.filters.read.contains_any(&self.bounds.read, prefix)
+    }
+
+    /// Returns the token's ranges under the folded `prefix`, and the filter of those if they need one.
+    fn split_readable(&self, prefix: &str) -> (Vec<PathRange>, Option<Arc<DirectoryFilter>>) {
+        let ranges =
+            Vec::from_iter(self.bounds.readable.list_outer_ranges(&PathRange::for_prefix(prefix)));
+        let filters = &self.rules.filters;
+        let has_exclusion =
+            self.is_changed_by_rules && !ranges.is_empty() && !filters.read.contains_all(prefix);
+        (ranges, has_exclusion.then(|| filters.select_directory(prefix)))
     }
 
     /// Returns the readable paths under `prefix`. A page must be cut from these alone: filtering it
     /// afterwards would show the number of hidden files, and its cursor the length of a hidden path.
     pub fn select_readable(&self, prefix: &PathPrefix) -> PathSet {
-        PathSet::from_iter(self.narrow_ranges(&[PathRange::for_prefix(prefix.as_str())]))
+        match self.split_readable(prefix.as_str()) {
+            (ranges, None) => PathSet::from_iter(ranges),
+            (ranges, Some(directory)) => PathSet::from_filter(ranges, directory.filter.clone()),
+        }
+    }
+
+    /// Returns a value that changes whenever the readable paths under the folded `prefix` do. It depends
+    /// on names that the token may not see, so a reply must mask it.
+    pub fn compute_read_digest(&self, prefix: &str) -> [u8; 32] {
+        let (ranges, directory) = self.split_readable(prefix);
+        let digest = directory.map(|directory| *directory.digest.as_bytes());
+        blake3::hash(&postcard::to_stdvec(&(ranges, digest)).expect("ranges are serializable"))
+            .into()
     }
 
     /// Returns the unreadable ignore and lockable files that govern a readable path under `prefix`,
     /// in order of their folded paths. The user may read their contents, and nothing else of them.
-    pub fn list_hidden_pattern_files(&self, prefix: &PathPrefix) -> Vec<FilePath> {
-        let (grant, read) = (&self.identity.grant, &self.rights.read);
-        let mut paths = Vec::new();
-        for text in grant.read.iter().chain(&grant.write).chain(&self.rules.granted_paths) {
-            let right = PathPrefix::from_folded(&fold_path(text));
-            if right.intersect(prefix).is_none_or(|common| !read.contains_any(common.as_str()))
-                || !self.can_read_any(right.as_str())
-            {
-                continue;
-            }
-            for (index, _) in text.match_indices('/') {
-                let parse_path = |name| FilePath::parse(&[&text[..=index], name].concat()).ok();
-                paths.extend([IGNORE_FILE, LOCKABLE_FILE].into_iter().filter_map(parse_path));
-            }
+    pub fn list_hidden_pattern_files(&self, prefix: &PathPrefix) -> Result<Vec<FilePath>> {
+        let (rights, is_complete) = self.list_read_rights(prefix.as_str(), RightsDetail::AllKeys);
+        if !is_complete {
+            return Err(create_key_count_error(prefix.as_str()));
         }
-        paths.retain(|path| !self.can_read(path) && Some(path.get_depot()) == prefix.get_depot());
-        paths.sort_by(|left, right| left.get_folded().cmp(right.get_folded()));
-        paths.dedup_by(|left, right| left.get_folded() == right.get_folded());
-        paths
+        let mut directories = BTreeSet::new();
+        for (key, _) in rights.list_keys("").filter(|(_, is_readable)| *is_readable) {
+            let path = key.trim_end_matches('/');
+            directories.extend(path.match_indices('/').map(|(index, _)| &path[..=index]));
+        }
+        let list_paths =
+            |directory| [IGNORE_FILE, LOCKABLE_FILE].map(|name| [directory, name].concat());
+        let keys = BTreeSet::from_iter(directories.into_iter().flat_map(list_paths));
+        let paths = keys.iter().filter_map(|key| FilePath::parse(&spell_folded_path(key)).ok());
+        Ok(paths
+            .filter(|path| !self.can_read(path) && Some(path.get_depot()) == prefix.get_depot())
+            .collect())
     }
 
     /// Parses a path that the user wants to read.
@@ -260,7 +323,8 @@ impl Principal {
     }
 
     pub fn can_write(&self, path: &FilePath) -> bool {
-        self.rights.write.contains(path.get_folded())
+        self.bounds.write.contains(path.get_folded())
+            && self.rules.filters.write.contains(path.get_folded())
     }
 
     /// Parses a path that the user wants to save.
@@ -294,8 +358,9 @@ impl Principal {
     }
 
     pub fn check_write_all(&self, prefix: &PathPrefix) -> Result<()> {
-        if !self.rights.write.contains_all(prefix.as_str()) {
-            let prefix = prefix.as_str();
+        let prefix = prefix.as_str();
+        if !self.bounds.write.contains_all(prefix) || !self.rules.filters.write.contains_all(prefix)
+        {
             return Err(self.create_refusal(format_args!("write all of prefix={prefix:?}")));
         }
         Ok(())
@@ -304,7 +369,8 @@ impl Principal {
     /// Refuses a user who can save nothing, before the body that names the paths is read.
     pub fn check_write_any(&self) -> Result<()> {
         let refuse = || self.create_refusal(format_args!("write any path"));
-        (self.rights.write.contains_any("") || self.identity.grant.admin)
+        let can_write_any = || self.rules.filters.write.contains_any(&self.bounds.write, "");
+        (self.identity.grant.admin || *self.can_write_any.get_or_init(can_write_any))
             .then_some(())
             .ok_or_else(refuse)
     }
@@ -334,11 +400,15 @@ impl Principal {
     /// The prefixes may hold unreadable files too.
     pub fn narrow_prefix(&self, prefix: &PathPrefix) -> Result<Vec<PathPrefix>> {
         let text = prefix.as_str();
-        if self.rights.read.contains_directory(text) {
+        if self.can_read_all(prefix) {
+            return Ok(vec![prefix.clone()]);
+        }
+        let (rights, is_complete) = self.list_read_rights(text, RightsDetail::OuterKeys);
+        if rights.contains_directory(text) || !is_complete {
             return Ok(vec![prefix.clone()]);
         }
         let mut groups: Vec<&str> = Vec::new();
-        for (right, _) in self.rights.read.list_keys(text).filter(|(_, is_readable)| *is_readable) {
+        for (right, _) in rights.list_keys(text).filter(|(_, is_readable)| *is_readable) {
             match groups.last_mut() {
                 Some(last) if right.starts_with(*last) => {}
                 Some(last) if find_common_prefix(last, right).contains('/') => {
@@ -400,7 +470,8 @@ mod tests {
     fn pattern_files_above_a_right_govern_it() {
         let principal = create_principal(&["Game/Art/ui/", "other/a"], &["game/maps/a.map"]);
         let list_ignore_files = |prefix| {
-            let paths = principal.list_hidden_pattern_files(&PathPrefix::parse(prefix).unwrap());
+            let paths =
+                principal.list_hidden_pattern_files(&PathPrefix::parse(prefix).unwrap()).unwrap();
             let directories = paths.iter().map(|path| path.get_folded().strip_suffix(IGNORE_FILE));
             Vec::from_iter(directories.flatten().map(String::from))
         };

@@ -1,31 +1,33 @@
-//! The groups, rules and branch mappings that a sequence of edits gives, and what they mean for a user.
-//!
-//! The last rule that matches a user and a path decides. A path that is then denied for reading is
-//! also denied in each branch of it, whatever the rules say of that branch. Branches map in the
-//! order of their creation, since a branch inherits only from older ones.
+//! The groups, rules and branch mappings that a sequence of edits gives.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::OnceLock;
 
 use deltastore_model::api::{
-    AccessCheckReply, AccessDecision, AccessEdit, AccessReply, AccessRule, BranchMapping, Effect,
-    EffectiveRights, Right, RuleDocument, Subject, covers_path, fold_rule_path,
+    AccessEdit, AccessReply, AccessRule, BranchMapping, Effect, Right, RuleDocument, Subject,
+    fold_rule_path,
 };
-use deltastore_model::{ErrorCode, FilePath, PathRights, Result};
+use deltastore_model::{ErrorCode, FilePath, Result};
 
+use super::evaluation::RuleGraph;
 use super::policies::{Policies, check_submit_rules};
 use super::rights::{check_name, check_right};
 
 const RULE_COUNT_MAX: usize = 10_000;
-/// Branches of branches can multiply the denied paths. Past this many, whole branches are denied.
-const DENIED_KEY_COUNT_MAX: usize = 100_000;
 
-struct Rule {
-    document: RuleDocument,
+pub(super) struct Rule {
+    pub document: RuleDocument,
     /// Folded, without a final `/`.
-    path: String,
+    pub path: String,
 }
 
-/// The folded directories of a mapping, each with its final `/`.
+impl Rule {
+    pub fn is_denial(&self) -> bool {
+        self.document.rule.effect == Effect::Deny
+    }
+}
+
+/// The folded directories of a mapping, without a final `/`.
 #[derive(PartialEq)]
 struct Directories {
     source: String,
@@ -34,24 +36,11 @@ struct Directories {
 
 impl Directories {
     fn new(mapping: &BranchMapping) -> Self {
-        let fold_directory = |path| fold_rule_path(path) + "/";
         Self {
-            source: fold_directory(&mapping.source),
-            destination: fold_directory(&mapping.destination),
+            source: fold_rule_path(&mapping.source),
+            destination: fold_rule_path(&mapping.destination),
         }
     }
-}
-
-/// The result of the rules for one user.
-#[derive(Debug, Default)]
-pub(super) struct UserRules {
-    pub groups: BTreeSet<String>,
-    pub granted: EffectiveRights,
-    pub denied: EffectiveRights,
-    pub granted_paths: Vec<String>,
-    pub has_read_denial: bool,
-    /// `None` if no rule matches.
-    pub may_see_status: Option<bool>,
 }
 
 #[derive(Default)]
@@ -62,6 +51,7 @@ pub struct RuleSet {
     known_rule_ids: HashSet<String>,
     branches: Vec<(BranchMapping, Directories)>,
     pub policies: Policies,
+    graph: OnceLock<RuleGraph>,
 }
 
 fn refuse<T>(message: String) -> Result<T> {
@@ -128,6 +118,7 @@ impl RuleSet {
 
     /// Applies any edit, also one that a concurrent edit has outdated.
     pub fn apply_edit(&mut self, edit: &AccessEdit) {
+        self.graph.take();
         match edit {
             AccessEdit::AddMembers { group, users } => {
                 self.groups.entry(group.clone()).or_default().extend(users.iter().cloned());
@@ -184,112 +175,36 @@ impl RuleSet {
         self.branches.last().is_some_and(|(last, _)| last == mapping)
     }
 
-    fn list_groups(&self, user: &str) -> BTreeSet<String> {
+    pub(super) fn list_groups(&self, user: &str) -> BTreeSet<String> {
         let groups = self.groups.iter().filter(|(_, members)| members.contains(user));
         groups.map(|(name, _)| name.clone()).collect()
     }
 
-    fn select_rules(&self, user: &str, groups: &BTreeSet<String>) -> Vec<&Rule> {
-        let matches_user = |rule: &&Rule| match &rule.document.rule.subject {
+    /// Returns the rules in order, each with its index.
+    pub(super) fn list_rules(&self) -> impl Iterator<Item = (usize, &Rule)> {
+        self.rules.iter().enumerate()
+    }
+
+    pub(super) fn select_rules(
+        &self,
+        user: &str,
+        groups: &BTreeSet<String>,
+    ) -> Vec<(usize, &Rule)> {
+        let matches_user = |(_, rule): &(_, &Rule)| match &rule.document.rule.subject {
             Subject::Everyone => true,
             Subject::Group(name) => groups.contains(name),
             Subject::User(name) => name == user,
         };
-        self.rules.iter().filter(matches_user).collect()
+        self.list_rules().filter(matches_user).collect()
     }
 
-    /// Adds to `denied` its paths in every branch.
-    fn map_denials(&self, denied: &mut PathRights) {
-        for (_, Directories { source, destination }) in &self.branches {
-            if !denied.contains_any(source) {
-                continue;
-            }
-            if denied.get_key_count() > DENIED_KEY_COUNT_MAX {
-                denied.set_value(destination, true);
-                continue;
-            }
-            let (inherited, own) = (denied.get_subtree(source), denied.get_subtree(destination));
-            let subtree = inherited.combine_with(&own, |inherited, own| inherited || own);
-            denied.replace_subtree(destination, subtree);
-        }
-    }
-
-    /// Returns whether any rule denies the reading of a file in the source of `mapping`.
-    pub fn has_denial_in(&self, mapping: &BranchMapping) -> bool {
-        let mut denied = PathRights::default();
-        for Rule { document: RuleDocument { rule, .. }, path } in &self.rules {
-            if (rule.effect, rule.right) == (Effect::Deny, Right::Read) {
-                denied.set_value(path, true);
-            }
-        }
-        self.map_denials(&mut denied);
-        denied.contains_any(&Directories::new(mapping).source)
-    }
-
-    pub(super) fn evaluate_rules(&self, user: &str) -> UserRules {
-        let groups = self.list_groups(user);
-        let rules = self.select_rules(user, &groups);
-        let mut result = UserRules { groups, ..UserRules::default() };
-        let (granted, denied) = (&mut result.granted, &mut result.denied);
-        for Rule { document: RuleDocument { rule, .. }, path } in rules {
-            let is_grant = rule.effect == Effect::Grant;
-            if rule.right == Right::Status {
-                result.may_see_status = Some(is_grant);
-                continue;
-            }
-            for (right, granted, denied) in [
-                (Right::Read, &mut granted.read, &mut denied.read),
-                (Right::Write, &mut granted.write, &mut denied.write),
-            ] {
-                if rule.decides_right(right) {
-                    granted.set_value(path, is_grant);
-                    denied.set_value(path, !is_grant);
-                }
-            }
-            result.granted_paths.extend(is_grant.then(|| rule.path.clone()));
-        }
-        self.map_denials(&mut denied.read);
-        denied.write = denied.write.combine_with(&denied.read, |write, read| write || read);
-        result.has_read_denial = denied.read.contains_any("");
-        result
-    }
-
-    /// Returns the result of `evaluate_rules` for the folded `path`, and the rules behind it.
-    pub fn explain_decision(&self, user: &str, path: &str) -> AccessCheckReply {
-        let UserRules { groups, granted, denied, .. } = self.evaluate_rules(user);
-        let rules = self.select_rules(user, &groups);
-        let find_rule = |right, path: &str| {
-            let decides = |rule: &&&Rule| {
-                rule.document.rule.decides_right(right) && covers_path(&rule.path, path)
-            };
-            rules.iter().rfind(decides).map(|rule| rule.document.clone())
-        };
-        let is_denial = |document: &RuleDocument| document.rule.effect == Effect::Deny;
-        let mut sources = BTreeSet::from([path.to_owned()]);
-        for (_, Directories { source, destination }) in self.branches.iter().rev() {
-            let rests = sources.iter().filter_map(|path| path.strip_prefix(destination));
-            let mapped = rests.take(DENIED_KEY_COUNT_MAX.saturating_sub(sources.len()));
-            sources.extend(Vec::from_iter(mapped.map(|rest| format!("{source}{rest}"))));
-        }
-        let inherited = sources
-            .into_iter()
-            .find_map(|source| Some((find_rule(Right::Read, &source).filter(is_denial)?, source)));
-        let decide = |right, granted: &PathRights, denied: &PathRights| {
-            let allowed = granted.contains(path) && !denied.contains(path);
-            match (find_rule(right, path), inherited.clone()) {
-                (own, Some((rule, source))) if !own.as_ref().is_some_and(is_denial) => {
-                    AccessDecision { allowed, rule: Some(rule), source_path: Some(source) }
-                }
-                (rule, _) => AccessDecision { allowed, rule, source_path: None },
-            }
-        };
-        AccessCheckReply {
-            read: decide(Right::Read, &granted.read, &denied.read),
-            write: decide(Right::Write, &granted.write, &denied.write),
-            groups: groups.into_iter().collect(),
-        }
+    pub(super) fn get_graph(&self) -> &RuleGraph {
+        let mappings = self.branches.iter().map(|(_, paths)| [&*paths.source, &paths.destination]);
+        self.graph.get_or_init(|| RuleGraph::new(&self.rules, mappings))
     }
 }
 
+#[cfg(test)]
+mod model_tests;
 #[cfg(test)]
 mod tests;

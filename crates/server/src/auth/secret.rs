@@ -231,6 +231,8 @@ impl ClusterSecret {
                 user,
                 read,
                 use_rules: identity.grant.use_rules,
+                // Only a download accepts a ticket, so this only exempts it from denials.
+                admin: identity.grant.admin,
                 expires,
                 ..Grant::default()
             },

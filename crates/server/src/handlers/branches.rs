@@ -5,8 +5,7 @@ use deltastore_model::api::{
     BranchMapping, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
 };
 use deltastore_model::{
-    BranchRequest, ChangeHeader, Error, ErrorCode, FilePath, NumberedBranch, PathPrefix, PathRange,
-    Result,
+    BranchRequest, ChangeHeader, Error, ErrorCode, FilePath, NumberedBranch, PathPrefix, Result,
 };
 use hyper::StatusCode;
 
@@ -96,10 +95,11 @@ pub async fn create_branch(call: &mut Call) -> HandlerResult {
 pub async fn list_branches(call: &mut Call) -> HandlerResult {
     let prefix = PathPrefix::parse(&call.parse_query::<BranchesQuery>()?.prefix)?;
     call.principal.narrow_prefix(&prefix)?;
-    let readable_paths = call.principal.select_readable(&prefix);
     let is_readable = |numbered: &NumberedBranch| {
-        let destination = PathRange::for_prefix(&numbered.branch.get_folded_destination());
-        !readable_paths.intersect_range(&destination).is_empty()
+        let destination = PathPrefix::from_folded(&numbered.branch.get_folded_destination());
+        destination
+            .intersect(&prefix)
+            .is_some_and(|common| call.principal.can_read_under(common.as_str()))
     };
     let branches = call.service.node.list_branches(&prefix).await?.into_iter();
     reply_json(&BranchesReply { branches: branches.filter(is_readable).map(Into::into).collect() })

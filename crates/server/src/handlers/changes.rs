@@ -53,10 +53,10 @@ impl DepotPrefix {
         Ok(Self { depot, prefix, readable_prefix, readable_paths })
     }
 
-    fn create_filter(&self, call: &Call, numbers: std::ops::Range<ChangeNumber>) -> ChangeFilter {
+    fn create_filter(&self, numbers: std::ops::Range<ChangeNumber>) -> ChangeFilter {
         ChangeFilter {
             depot: self.depot.clone(),
-            ranges: call.principal.narrow_ranges(&[PathRange::for_prefix(self.prefix.as_str())]),
+            paths: self.readable_paths.clone(),
             author: None,
             times_us: i64::MIN..=i64::MAX,
             numbers,
@@ -73,8 +73,8 @@ pub async fn check_finished_operations(call: &Call, tree: &BaseTree) -> Result<(
         return Ok(());
     }
     let scope = DepotPrefix::from_prefix(call, tree.prefix.clone())?;
-    let mut filter = scope.create_filter(call, tree.number..tree.number + 1);
-    filter.ranges = tree.to_path_set().get_ranges().into();
+    let mut filter = scope.create_filter(tree.number..tree.number + 1);
+    filter.paths = tree.to_path_set();
     match call.service.node.search_changes(filter).await?.unfinished_operations.first() {
         Some(operation) => Err(ErrorCode::MultipleHeads.with_message(operation.to_string())),
         None => Ok(()),
@@ -102,7 +102,7 @@ async fn find_change(call: &Call, depot: &str, selector: ChangeSelector) -> Resu
     }?;
     // To this token, a change without a readable file has no id.
     let scope = DepotPrefix::for_depot(call, depot)?;
-    let filter = scope.create_filter(call, change.number..change.number + 1);
+    let filter = scope.create_filter(change.number..change.number + 1);
     if call.principal.can_read_all(&scope.prefix)
         || !node.search_changes(filter).await?.changes.is_empty()
     {
@@ -182,11 +182,10 @@ pub async fn search_changes(call: &mut Call) -> HandlerResult {
         times_us: get_time_us(query.since, i64::MIN)..=get_time_us(query.until, i64::MAX),
         is_oldest_first: query.oldest_first,
         limit: reserve_items(call, query.limit, end.saturating_sub(start))?,
-        ..scope.create_filter(call, start..end)
+        ..scope.create_filter(start..end)
     };
     if query.whole_segments {
-        filter.ranges =
-            call.principal.narrow_ranges(&PathRange::for_segments(scope.prefix.as_str()));
+        filter.paths = filter.paths.select_ranges(&PathRange::for_segments(scope.prefix.as_str()));
     }
     if filter.numbers.is_empty() {
         return reply_json(&ChangesReply {
@@ -214,7 +213,7 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let selector: ChangeSelector = call.get_parameter()?.parse().map_err(create_request_error)?;
     let (node, scope) = (call.service.node.clone(), DepotPrefix::parse(call, &query.prefix)?);
     let number = find_change(call, &scope.depot, selector.clone()).await?.number;
-    let filter = scope.create_filter(call, number..number + 1);
+    let filter = scope.create_filter(number..number + 1);
     let change = node.search_changes(filter).await?.changes.pop().ok_or_else(|| {
         ErrorCode::NotFound.with_message(format!(
             "change={selector} has no readable file under prefix={:?}; see `deltastore changes`",

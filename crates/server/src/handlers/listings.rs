@@ -153,8 +153,8 @@ impl Call {
     }
 
     fn compute_rights_tag(&self, prefix: &PathPrefix) -> String {
-        let paths = postcard::to_stdvec(&self.principal.select_readable(prefix));
-        format!("{:.16}", blake3::hash(&paths.expect("paths are serializable")).to_hex())
+        let digest = self.principal.compute_read_digest(prefix.as_str());
+        format!("{:.16}", self.service.secret.mask_value(&digest).to_hex())
     }
 
     fn bind_feed_cursor(&self, prefix: &PathPrefix, cursor: String) -> String {

@@ -85,8 +85,7 @@ async fn read_feed(call: &Call, feed: &FeedPosition, limit: usize) -> Result<Opt
             DepotPrefix::parse(call, &feed.prefix)?;
         if !includes.is_empty() {
             let ranges = includes.iter().map(|prefix| PathRange::for_prefix(prefix.as_str()));
-            readable_paths =
-                ranges.flat_map(|range| readable_paths.intersect_range(&range)).collect();
+            readable_paths = readable_paths.select_ranges(&Vec::from_iter(ranges));
         }
         call.read_feed(&readable_prefix, &readable_paths, &feed.cursor, limit).await
     };
@@ -235,7 +234,10 @@ async fn read_depot(
         // After a failure, the changes count as later ones.
         numbered.extend(timeout(LOG_TIMEOUT, select).await.into_iter().flatten().flatten());
     }
-    let identity = call.principal.describe_identity(&deltastore_model::fold_path(&request.prefix));
+    let (principal, prefix) = (&call.principal, &deltastore_model::fold_path(&request.prefix));
+    let identity = run_inline(principal.has_exclusion_under(prefix), || {
+        principal.describe_complete_identity(prefix)
+    })?;
     let (heads, losses) = (Vec::new(), describe_losses(call));
     let reply = PollReply { identity, continuity, position, numbered, feeds, heads, losses };
     Ok((reply, feed_bytes))

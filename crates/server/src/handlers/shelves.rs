@@ -213,7 +213,7 @@ pub async fn list_shelves(call: &mut Call) -> HandlerResult {
         let Some(first) = &heads[0].entry.shelf_target else { return false };
         let later = PathRange::starting_at(first.path.get_folded());
         let candidates = later.intersect(&PathRange::for_prefix(first.path.get_depot()));
-        candidates.is_some_and(|range| !readable.intersect_range(&range).is_empty())
+        candidates.is_some_and(|range| readable.list_outer_ranges(&range).next().is_some())
     });
     let select_shelf = |mut heads: Vec<Version>| async move {
         let first = heads.swap_remove(0);

@@ -2,8 +2,8 @@
 
 use deltastore_model::Result;
 use deltastore_model::api::{
-    Grant, Identity, IssueTimeReply, REPRESENTATION_PREFERENCE, RevocationReply, TokenDocument,
-    TokenListReply, UnconfirmedNodes, UserRevocationQuery, header,
+    Grant, Identity, IssueTimeReply, MINIMAL_PREFERENCE, REPRESENTATION_PREFERENCE,
+    RevocationReply, TokenDocument, TokenListReply, UnconfirmedNodes, UserRevocationQuery, header,
 };
 use hyper::StatusCode;
 
@@ -14,7 +14,11 @@ use crate::http::*;
 use crate::service::Call;
 
 pub async fn get_identity(call: &mut Call) -> HandlerResult {
-    reply_json(&call.principal.describe_identity(""))
+    let principal = &call.principal;
+    if call.has_preference(MINIMAL_PREFERENCE) {
+        return reply_json(&principal.identity);
+    }
+    run_inline(principal.has_exclusion_under(""), || reply_json(&principal.describe_identity("")))
 }
 
 pub async fn get_issue_time(call: &mut Call) -> HandlerResult {

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use deltastore_model::api::*;
 use deltastore_model::{
-    ChangeNumber, FilePath, NumberQuery, PathPrefix, Result, TREE_PAGE_CONTENT_TYPE,
+    ChangeNumber, FilePath, NumberQuery, PathPrefix, PathRange, Result, TREE_PAGE_CONTENT_TYPE,
     TreePageHeader, encode_tree_page,
 };
 use deltastore_store::{
@@ -52,11 +52,12 @@ async fn read_cached_page(
 ) -> Result<Bytes> {
     let service = call.service.clone();
     let disclosure = Viewer::new(call).get_disclosure_key();
+    let rights = call.principal.compute_read_digest(scope.prefix.as_str());
     let build = async {
         call.permit.reserve_memory(BUILD_MEMORY_BYTES)?;
         build_page(call).await
     };
-    service.page_cache.get_or_build(&(source, &scope.readable_paths, disclosure), build).await
+    service.page_cache.get_or_build(&(source, rights, disclosure), build).await
 }
 
 /// Returns the files of `page` with their heads at its second number.
@@ -110,7 +111,7 @@ async fn read_tree_page(
     let cursor: Option<ComparisonCursor> = call.open_cursor(query.cursor.as_deref())?;
     let may_redirect = cursor.is_none() && query.from.is_none() && !query.shallow;
     let options = PageOptions { may_redirect, has_proofs: query.proofs };
-    let paths = scope.readable_paths.clone();
+    let (paths, position) = (scope.readable_paths.clone(), cursor.clone());
     let selection = match query.shallow {
         false if query.subtree => return Err(create_request_error("`subtree` needs `shallow`")),
         false => FileSelection::ChangedWithin(paths, cursor),
@@ -131,6 +132,8 @@ async fn read_tree_page(
     // A directory is one of many that a client lists, like a later page.
     let digests =
         page_cache.get_digests(tree, query.cursor.is_some() || query.shallow, fetch).await?;
+    // The digest of the rights stands for the paths of `selection`, which can be large.
+    let request = (scope.prefix.clone(), numbers, query.shallow, query.subtree, position);
     let query = ComparisonQuery {
         prefix: scope.prefix.clone(),
         numbers,
@@ -139,7 +142,7 @@ async fn read_tree_page(
     };
     let build_page =
         async |call: &mut Call| build_tree_page(call, (&query, digests), options).await;
-    read_cached_page(call, (scope, ("numbers", &query, digests, options)), build_page).await
+    read_cached_page(call, (scope, ("numbers", request, digests, options)), build_page).await
 }
 
 /// Returns the readable lines of the manifest of `tag` from `offset` on.
@@ -154,7 +157,10 @@ async fn build_tag_page(
         (read_lines_from(node, tag, offset).await?, TreePageHeader::default());
     let (mut files, mut lookups) = (Vec::new(), Vec::new());
     while let Some((line_offset, line)) = lines.try_next().await?
-        && !scope.readable_paths.get_ranges_from(line.get_path().get_folded().as_bytes()).is_empty()
+        && !scope
+            .readable_paths
+            .get_outer_ranges(line.get_path().get_folded().as_bytes())
+            .is_empty()
     {
         let path = line.get_path().clone();
         if !scope.readable_paths.contains(path.get_folded()) {
@@ -257,7 +263,8 @@ async fn find_tag_base(call: &mut Call, scope: &DepotPrefix, name: &str) -> Resu
     let (manifest, tag) = open_tag(call, name, None).await?;
     manifest.base.check_overlap(name, &scope.prefix)?;
     let position = find_position(call, &scope.depot, manifest.base.number).await?;
-    let hidden_paths = scope.readable_paths.invert_within(scope.prefix.as_str());
+    let hidden_paths =
+        scope.readable_paths.invert_within(&PathRange::for_prefix(scope.prefix.as_str()));
     let is_partial = manifest.has_file_within(&call.service.node, hidden_paths).await?;
     Ok(TreeBaseReply { position, feed: None, tag: Some(tag), is_partial })
 }

@@ -114,7 +114,7 @@ impl Manifest {
     }
 
     pub async fn has_file_within(self, node: &Arc<Node>, paths: PathSet) -> Result<bool> {
-        if paths.get_ranges().is_empty() {
+        if paths.get_outer_ranges(b"").is_empty() {
             return Ok(false);
         }
         Ok(self.expand_within(node, paths, ConflictPolicy::TakeNewest).try_next().await?.is_some())
@@ -137,16 +137,13 @@ impl Manifest {
         paths: PathSet,
         policy: ConflictPolicy,
     ) -> BoxStream<'static, Result<TagEntry>> {
-        let included_paths = self.base.to_path_set();
-        let ranges =
-            paths.get_ranges().iter().flat_map(|range| included_paths.intersect_range(range));
-        let mut ranges = Vec::from_iter(ranges).into_iter();
+        let included = paths.select_ranges(self.base.to_path_set().get_outer_ranges(b""));
+        let batches = included.get_outer_ranges(b"").chunks(QUERY_RANGE_COUNT_MAX);
+        let batches = Vec::from_iter(batches.map(|ranges| included.select_ranges(ranges)));
         let (node, prefix, number) = (node.clone(), self.base.prefix, self.base.number);
-        let trees = std::iter::from_fn(move || {
-            let batch = PathSet::from_iter(ranges.by_ref().take(QUERY_RANGE_COUNT_MAX));
-            let is_empty = batch.get_ranges().is_empty();
-            (!is_empty).then(|| stream_tree(node.clone(), prefix.clone(), batch, number))
-        });
+        let trees = batches
+            .into_iter()
+            .map(move |batch| stream_tree(node.clone(), prefix.clone(), batch, number));
         let is_selected = move |line: &ManifestLine| paths.contains(line.get_path().get_folded());
         let lines = self.lines.try_filter(move |line| std::future::ready(is_selected(line)));
         let files = stream::iter(trees).flatten().boxed().peekable();

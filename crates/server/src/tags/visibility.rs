@@ -15,10 +15,10 @@ impl StoredTag {
         if principal.can_read_all(&prefix) {
             return Ok(true);
         }
-        let paths = principal.select_readable(&prefix);
-        if paths.get_ranges().is_empty() {
+        if !principal.can_read_under(prefix.as_str()) {
             return Ok(false);
         }
+        let paths = principal.select_readable(&prefix);
         Manifest::open(node, self).await?.has_file_within(node, paths).await
     }
 

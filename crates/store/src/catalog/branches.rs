@@ -34,10 +34,8 @@ pub(super) struct StoredBranch {
 }
 
 impl StoredBranch {
-    /// Returns the parts of `ranges` that are in the destination.
-    pub fn select_ranges(&self, ranges: &[PathRange]) -> Vec<PathRange> {
-        let destination = PathRange::for_prefix(&self.destination);
-        ranges.iter().filter_map(|range| range.intersect(&destination)).collect()
+    pub fn get_destination_range(&self) -> PathRange {
+        PathRange::for_prefix(&self.destination)
     }
 }
 

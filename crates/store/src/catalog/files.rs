@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use deltastore_model::{ChangeNumber, PathRange};
+use deltastore_model::{ChangeNumber, PathRange, PathRun, PathSet};
 use smallvec::SmallVec;
 
 use super::branches::{BranchTable, StoredBranch};
@@ -206,6 +206,51 @@ impl Tables {
                     }
                 }
                 (start, scan_count) = (end, SCAN_COUNT_MAX.min(2 * scan_count));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    /// Like `scan_visible_selection`, with the branches up to `number_max` of the depot of `bounds`.
+    pub(super) fn scan_selection<B>(
+        &self,
+        selection: (&PathSet, &PathRange),
+        number_max: ChangeNumber,
+        visit: impl FnMut(File) -> Result<ControlFlow<B>>,
+    ) -> Result<ControlFlow<B>> {
+        self.scan_visible_selection(selection, &|branch| branch.record.number <= number_max, visit)
+    }
+
+    /// Like `scan_visible_files`, for the files of `paths` in `bounds`. It seeks past each long run of
+    /// other files, so its cost follows the files and not the exclusions of `paths`.
+    pub(super) fn scan_visible_selection<B>(
+        &self,
+        (paths, bounds): (&PathSet, &PathRange),
+        is_visible: &dyn Fn(&StoredBranch) -> bool,
+        mut visit: impl FnMut(File) -> Result<ControlFlow<B>>,
+    ) -> Result<ControlFlow<B>> {
+        for mut range in paths.list_outer_ranges(bounds) {
+            loop {
+                let (mut run, mut skipped_count) =
+                    (PathRun { is_included: false, end: Vec::new() }, 0);
+                let flow = self.scan_visible_files(&range, is_visible, |file| {
+                    if *file.folded_path.as_bytes() >= *run.end {
+                        (run, skipped_count) = (paths.find_run(&file.folded_path), 0);
+                    }
+                    if run.is_included {
+                        return Ok(visit(file)?.map_break(Some));
+                    }
+                    skipped_count += 1;
+                    Ok(match skipped_count < SCAN_COUNT_MIN {
+                        true => ControlFlow::Continue(()),
+                        false => ControlFlow::Break(None),
+                    })
+                })?;
+                match flow {
+                    ControlFlow::Continue(()) => break,
+                    ControlFlow::Break(None) => range.start = run.end,
+                    ControlFlow::Break(Some(result)) => return Ok(ControlFlow::Break(result)),
+                }
             }
         }
         Ok(ControlFlow::Continue(()))

@@ -3,8 +3,8 @@
 use std::ops::{ControlFlow, Range};
 
 use deltastore_model::{
-    Content, Entry, FileHeads, FilePath, PageBudget, Partition, PathPrefix, PathRange, PathSet,
-    StorageKey, Version, VersionId,
+    Content, Entry, FileHeads, FilePath, PageBudget, Partition, PathPrefix, PathSet, StorageKey,
+    Version, VersionId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,37 +103,36 @@ impl TreeReader<'_> {
             && !self.list_inherited_heads(file)?.is_empty())
     }
 
-    /// Returns a page of the files in `ranges` whose last change before `as_of` is `branch`.
+    /// Returns a page of the files of `paths` whose last change before `as_of` is `branch`.
     fn list_branched_files(
         &mut self,
-        (branch, ranges): (&StoredBranch, Vec<PathRange>),
+        (branch, paths): (&StoredBranch, &PathSet),
         (first_path, as_of): (&str, u64),
         limit: usize,
     ) -> Result<(Vec<FileHeads>, FeedOffset)> {
         let (tables, mut files, mut budget) = (self.tables, Vec::new(), PageBudget::new(limit));
         let (sequence, mut scanned_count) = (branch.addresses.start, 0);
-        for mut range in ranges {
-            range.start = range.start.max(first_path.into());
-            let flow = tables.scan_files(&range, branch.record.number, |file| {
-                if is_feed_page_full(&files, &budget, scanned_count, limit) {
-                    return Ok(ControlFlow::Break(file.folded_path));
-                }
-                scanned_count += 1;
-                let state = file.state.clone().map(|state| tables.rewind_file_state(state, as_of));
-                let state = state.transpose()?.flatten();
-                if state.as_ref().is_none_or(|state| state.get_latest_address() < sequence) {
-                    let inherited_heads = self.list_childless_versions(&file, None, as_of)?;
-                    if !inherited_heads.is_empty() {
-                        let heads = tables.read_heads(state.as_ref(), inherited_heads, None)?;
-                        budget.add_versions(&heads);
-                        files.push(FileHeads(heads));
-                    }
-                }
-                Ok(ControlFlow::Continue(()))
-            })?;
-            if let ControlFlow::Break(folded_path) = flow {
-                return Ok((files, FeedOffset { sequence, folded_path }));
+        let mut range = branch.get_destination_range();
+        range.start = range.start.max(first_path.into());
+        let flow = tables.scan_selection((paths, &range), branch.record.number, |file| {
+            if is_feed_page_full(&files, &budget, scanned_count, limit) {
+                return Ok(ControlFlow::Break(file.folded_path));
             }
+            scanned_count += 1;
+            let state = file.state.clone().map(|state| tables.rewind_file_state(state, as_of));
+            let state = state.transpose()?.flatten();
+            if state.as_ref().is_none_or(|state| state.get_latest_address() < sequence) {
+                let inherited_heads = self.list_childless_versions(&file, None, as_of)?;
+                if !inherited_heads.is_empty() {
+                    let heads = tables.read_heads(state.as_ref(), inherited_heads, None)?;
+                    budget.add_versions(&heads);
+                    files.push(FileHeads(heads));
+                }
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        if let ControlFlow::Break(folded_path) = flow {
+            return Ok((files, FeedOffset { sequence, folded_path }));
         }
         Ok((files, branch.addresses.end.into()))
     }
@@ -219,7 +218,11 @@ impl Catalog {
         skipped_count_max: usize,
     ) -> Result<(Vec<FileHeads>, Option<String>)> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
-        let mut bounds = PathSet::for_prefix(query.prefix.as_str()).get_ranges()[0].clone();
+        let all_paths = PathSet::for_prefix(query.prefix.as_str());
+        let (paths, mut bounds) = (
+            query.paths.as_ref().unwrap_or(&all_paths),
+            all_paths.get_outer_ranges(b"")[0].clone(),
+        );
         if let Some(after) = &query.after {
             let directory_end = query.find_directory_end(after).filter(|_| !query.is_after_skipped);
             let start = directory_end.map_or_else(|| compute_next_path(after), String::into_bytes);
@@ -231,13 +234,8 @@ impl Catalog {
         let (mut budget, mut skipped_count, mut skipped_end) =
             (PageBudget::new(query.limit), 0, None);
         while files.len() < query.limit {
-            let range = match &query.paths {
-                None => Some(bounds.clone()),
-                Some(paths) => paths.get_ranges_from(&bounds.start).first().cloned(),
-            };
-            let Some(range) = range.and_then(|range| range.intersect(&bounds)) else { break };
             // It breaks with the path at which the scan continues, or with none if the page is complete.
-            let flow = tables.scan_visible_files(&range, &is_visible, |file| {
+            let flow = tables.scan_visible_selection((paths, &bounds), &is_visible, |file| {
                 let depot = file.folded_path.split_once('/').map(|(depot, _)| depot);
                 let Some(as_of) = get_as_of(self.get_partition(depot.unwrap_or(""))) else {
                     // '0' follows '/', so it bounds the paths of a depot.
@@ -259,11 +257,8 @@ impl Catalog {
                 let end = query.find_directory_end(&file.folded_path);
                 Ok(end.map_or(ControlFlow::Continue(()), |end| ControlFlow::Break(Some(end))))
             })?;
-            bounds.start = match flow {
-                ControlFlow::Continue(()) => range.end,
-                ControlFlow::Break(Some(start)) => start.into_bytes(),
-                ControlFlow::Break(None) => break,
-            };
+            let ControlFlow::Break(Some(start)) = flow else { break };
+            bounds.start = start.into_bytes();
         }
         Ok((files, skipped_end))
     }
@@ -280,9 +275,12 @@ impl Catalog {
     ) -> Result<(Vec<FileHeads>, FeedOffset)> {
         let (session, tables) = (self.enter_session()?, &self.tables);
         let (end, mut reader) = (as_of.min(tables.index.get_log_end()), TreeReader::new(tables));
-        let select_ranges = |branch: &StoredBranch| branch.select_ranges(paths.get_ranges());
-        let branch = tables
-            .find_first_branch(after.sequence..end, |branch| !select_ranges(branch).is_empty());
+        let is_selected = |branch: &StoredBranch| {
+            let (destination, run) =
+                (branch.get_destination_range(), paths.find_run(&branch.destination));
+            run.is_included || run.end < destination.end
+        };
+        let branch = tables.find_first_branch(after.sequence..end, is_selected);
         let (mut files, mut scanned_count, mut budget) = (Vec::new(), 0, PageBudget::new(limit));
         let scan_end = branch.as_ref().map_or(end, |branch| branch.addresses.start);
         let (mut next, unread) = (FeedOffset::from(scan_end), after.sequence..scan_end);
@@ -314,7 +312,7 @@ impl Catalog {
         }
         if let Some(branch) = branch.filter(|_| files.is_empty() && next.sequence == scan_end) {
             let first_path = if after.sequence == scan_end { &after.folded_path } else { "" };
-            let selection = (&*branch, select_ranges(&branch));
+            let selection = (&*branch, paths);
             (files, next) = reader.list_branched_files(selection, (first_path, end), limit)?;
         }
         Ok((files, if next.sequence == end { as_of.into() } else { next }))

@@ -350,7 +350,7 @@ impl Model {
         }
         let filter = ChangeFilter {
             depot: "d".into(),
-            ranges: vec![range],
+            paths: [range].into_iter().collect(),
             author: None,
             times_us: i64::MIN..=i64::MAX,
             numbers: 0..self.trees.len() as u64,

@@ -42,7 +42,7 @@ fn search_page(
 ) -> ChangePage {
     let filter = ChangeFilter {
         depot: "d".into(),
-        ranges: vec![PathRange::for_prefix(prefix)],
+        paths: [PathRange::for_prefix(prefix)].into_iter().collect(),
         author: None,
         times_us: i64::MIN..=i64::MAX,
         numbers,

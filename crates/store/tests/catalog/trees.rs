@@ -97,7 +97,7 @@ fn collect_difference(pages: Vec<ComparisonPage>) -> Difference {
 fn create_filter(prefix: &str, last_number: u64, is_oldest_first: bool) -> ChangeFilter {
     ChangeFilter {
         depot: "d".into(),
-        ranges: vec![PathRange::for_prefix(prefix)],
+        paths: [PathRange::for_prefix(prefix)].into_iter().collect(),
         author: None,
         times_us: i64::MIN..=i64::MAX,
         numbers: 0..last_number + 1,

@@ -67,7 +67,9 @@ impl<'a> Depot<'a> {
     }
 
     pub(crate) async fn fetch_rights(&self) -> Result<Rights> {
-        Ok(Rights::new(&self.prefix, self.cluster.get_identity().await?))
+        // A poll has only the rights under its prefix, and so stays small with many branches.
+        let request = PollRequest { keeps_position: true, ..self.create_poll(None) };
+        Ok(Rights::new(&self.prefix, self.cluster.poll_depot(&request).await?.identity))
     }
 
     pub(crate) async fn fetch_heads(&self, key: &str) -> Result<Vec<Head>> {

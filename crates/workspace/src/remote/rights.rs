@@ -37,7 +37,7 @@ fn select_effective(prefix: &str, rights: &PathRights) -> Selection {
 impl Rights {
     pub fn new(prefix: &Prefix, Identity { grant, rights, .. }: Identity) -> Self {
         let prefix = fold_path(prefix.as_str());
-        if let Some(EffectiveRights { read, write }) = rights {
+        if let Some(EffectiveRights { read, write, .. }) = rights {
             let depot = prefix.split_inclusive('/').next().unwrap_or_default();
             return Self {
                 reads_depot: read.contains_all(depot),

@@ -1,6 +1,6 @@
 use std::sync::Arc;
 
-use deltastore_model::api::Grant;
+use deltastore_model::api::{AccessCheckReply, Grant};
 use deltastore_model::{PathPrefix, fold_path};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -13,15 +13,15 @@ fn create_rule(effect: Effect, right: Right, path: &str) -> AccessRule {
     AccessRule { effect, subject: Subject::User("kim".into()), right, path: path.into() }
 }
 
-fn add_rule(effect: Effect, right: Right, path: &str) -> AccessEdit {
+pub fn add_rule(effect: Effect, right: Right, path: &str) -> AccessEdit {
     AccessEdit::AddRule { rule: create_rule(effect, right, path), before: None }
 }
 
-fn add_branch(source: &str, destination: &str) -> AccessEdit {
+pub fn add_branch(source: &str, destination: &str) -> AccessEdit {
     AccessEdit::AddBranch(BranchMapping { source: source.into(), destination: destination.into() })
 }
 
-fn create_rule_set(edits: &[AccessEdit]) -> RuleSet {
+pub fn create_rule_set(edits: &[AccessEdit]) -> RuleSet {
     let mut rule_set = RuleSet::default();
     for edit in edits {
         rule_set.check_edit(edit).unwrap();
@@ -30,14 +30,17 @@ fn create_rule_set(edits: &[AccessEdit]) -> RuleSet {
     rule_set
 }
 
-fn create_principal(rule_set: &RuleSet, use_rules: bool, write: &[&str]) -> Principal {
+pub fn create_principal(rule_set: &RuleSet, use_rules: bool, write: &[&str]) -> Principal {
     let write = write.iter().map(|prefix| prefix.to_string()).collect();
-    let grant = Grant { user: "kim".into(), write, use_rules, ..Grant::default() };
-    let token = Principal::new(create_identity(grant, jiff::Timestamp::UNIX_EPOCH)).unwrap();
-    token.apply_rules(Arc::new(rule_set.evaluate_rules("kim")))
+    apply_grant(rule_set, Grant { user: "kim".into(), write, use_rules, ..Grant::default() })
 }
 
-fn get_rights(principal: &Principal, path: &str) -> (bool, bool) {
+pub fn apply_grant(rule_set: &RuleSet, grant: Grant) -> Principal {
+    let token = Principal::new(create_identity(grant, jiff::Timestamp::UNIX_EPOCH)).unwrap();
+    token.apply_rules(Arc::new(rule_set.evaluate_rules(&token.identity.grant)))
+}
+
+pub fn get_rights(principal: &Principal, path: &str) -> (bool, bool) {
     (principal.parse_readable(path).is_ok(), principal.parse_writable(path).is_ok())
 }
 
@@ -87,7 +90,7 @@ fn denial_covers_every_case_and_unicode_form_and_no_sibling() {
 }
 
 #[test]
-fn read_denial_maps_through_older_branches_and_no_grant_lifts_it() {
+fn read_denial_maps_through_branches_and_no_grant_lifts_it() {
     let rule_set = create_rule_set(&[
         add_branch("game/main", "game/A"),
         add_branch("game/a/art", "other/b"),
@@ -97,27 +100,63 @@ fn read_denial_maps_through_older_branches_and_no_grant_lifts_it() {
         add_rule(Effect::Grant, Right::Write, "other/b/secret"),
     ]);
     let principal = create_principal(&rule_set, false, &[""]);
-    for path in ["game/a/art/secret/x", "other/b/secret/x", "game/main/vendor/secret"] {
+    for path in [
+        "game/a/art/secret/x",
+        "other/b/secret/x",
+        "game/main/vendor/secret",
+        "game/a/vendor/secret/x",
+    ] {
         assert_eq!(get_rights(&principal, path), (false, false), "{path}");
         let source_path = rule_set.explain_decision("kim", path).write.source_path.unwrap();
         assert!(source_path.starts_with("game/main/art/secret"), "{source_path}");
     }
-    for path in ["game/a/art/x", "other/b/x", "game/a/vendor/secret/x"] {
+    for path in ["game/a/art/x", "other/b/x", "game/a/vendor/x"] {
         assert_eq!(get_rights(&principal, path), (true, true), "{path}");
     }
 }
 
 #[test]
-fn branches_that_multiply_a_denial_stay_bounded_and_denied() {
+fn branches_that_multiply_a_denial_deny_only_its_copies() {
     let mut edits = vec![add_rule(Effect::Deny, Right::Read, "a/secret")];
-    let mut path = "a/secret".to_owned();
+    let mut directory = "a".to_owned();
     for index in 0..40 {
         let (source, other) = if index % 2 == 0 { ("a", "b") } else { ("b", "a") };
         edits.push(add_branch(source, &format!("{other}/{index}")));
-        path = format!("{other}/{index}{}", &path[1..]);
+        directory = format!("{other}/{index}{}", &directory[1..]);
     }
-    let denied = create_rule_set(&edits).evaluate_rules("kim").denied.read;
-    assert!(denied.contains(&path) && denied.get_key_count() < 3 * DENIED_KEY_COUNT_MAX);
+    let principal = create_principal(&create_rule_set(&edits), false, &[""]);
+    assert_eq!(get_rights(&principal, &format!("{directory}/secret")), (false, false));
+    assert_eq!(get_rights(&principal, &format!("{directory}/open")), (true, true));
+}
+
+#[test]
+fn pattern_files_above_a_grant_govern_its_branches() {
+    let rule_set = create_rule_set(&[
+        add_rule(Effect::Deny, Right::Read, "game/main"),
+        add_rule(Effect::Grant, Right::Write, "game/main/props"),
+        add_branch("game/main", "game/release"),
+    ]);
+    let prefix = PathPrefix::parse("game/release/props/").unwrap();
+    let paths = create_principal(&rule_set, false, &["game"]).list_hidden_pattern_files(&prefix);
+    assert_eq!(
+        Vec::from_iter(paths.unwrap().iter().map(ToString::to_string)),
+        ["game/release/.deltastoreignore", "game/release/.deltastorelockable"]
+    );
+}
+
+#[test]
+fn denial_limits_no_admin() {
+    let rule_set = create_rule_set(&[
+        add_rule(Effect::Grant, Right::Write, "game"),
+        add_rule(Effect::Deny, Right::Read, "game/main/secret"),
+        add_branch("game/main", "game/next"),
+    ]);
+    for (use_rules, write) in [(false, vec![String::new()]), (true, Vec::new())] {
+        let grant = Grant { user: "kim".into(), write, use_rules, admin: true, ..Grant::default() };
+        let principal = apply_grant(&rule_set, grant);
+        assert_eq!(get_rights(&principal, "game/next/secret/a"), (true, true));
+        assert_eq!(principal.can_read_all(&PathPrefix::default()), !use_rules);
+    }
 }
 
 #[test]

@@ -29,25 +29,20 @@ impl Tables {
         Ok(u64::from_le_bytes(row.digest.0) % interval < entry_count as u64)
     }
 
-    /// Returns whether `ranges` have `file_count` files, of any number but without later branches.
+    /// Returns whether `paths` has `file_count` files, of any number but without later branches.
     pub(super) fn has_file_count(
         &self,
-        ranges: &[PathRange],
+        paths: &PathSet,
         number: ChangeNumber,
         file_count: usize,
     ) -> Result<bool> {
         let mut remaining_counts = 1..file_count;
-        let mut count_file = |_| {
+        let count_file = |_| {
             Ok(remaining_counts
                 .next()
                 .map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
         };
-        for range in ranges {
-            if self.scan_files(range, number, &mut count_file)?.is_break() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        Ok(self.scan_selection((paths, &PathRange::for_prefix("")), number, count_file)?.is_break())
     }
 }
 
@@ -64,7 +59,7 @@ impl Catalog {
         for (file_count_min, interval) in SHARING_LEVELS {
             if tables.is_shared(&own_row, interval)? {
                 continue;
-            } else if !tables.has_file_count(paths.get_ranges(), number, file_count_min)? {
+            } else if !tables.has_file_count(paths, number, file_count_min)? {
                 break;
             }
             let (state, mut remaining) = (tables.get_depot_state(depot)?, 1..number);

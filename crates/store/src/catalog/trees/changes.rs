@@ -28,8 +28,8 @@ const HISTORY_VERSION_COUNT_MAX: u64 = 16_384;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangeFilter {
     pub depot: String,
-    /// Selects the changes with a file in one of these.
-    pub ranges: Vec<PathRange>,
+    /// Selects the changes with one of these files.
+    pub paths: PathSet,
     pub author: Option<String>,
     pub times_us: RangeInclusive<i64>,
     pub numbers: Range<ChangeNumber>,
@@ -94,27 +94,21 @@ impl Tables {
         Ok(ChangeDocument { number, id, time, author, message, site, forced, is_incomplete })
     }
 
-    /// Returns whether `branch`, which has `row`, inherits a file in `ranges`.
+    /// Returns whether `branch`, which has `row`, inherits a file in `paths`.
     fn has_inherited_file(
         &self,
         (branch, row): (&StoredBranch, &NumberRow),
-        ranges: &[PathRange],
+        paths: &PathSet,
     ) -> Result<bool> {
-        let mut reader = TreeReader::new(self);
-        for range in branch.select_ranges(ranges) {
-            if reader.has_live_file(&range, row)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        TreeReader::new(self).has_selected_live_file((paths, &branch.get_destination_range()), row)
     }
 
-    /// Returns up to about `limit` versions of the change or branch at `row` in `ranges`, and the next
+    /// Returns up to about `limit` versions of the change or branch at `row` in `paths`, and the next
     /// cursor.
     fn list_row_versions(
         &self,
         row: &NumberRow,
-        ranges: &[PathRange],
+        paths: &PathSet,
         (cursor, limit): (&VersionCursor, usize),
     ) -> Result<(Vec<TreeHead>, Option<VersionCursor>)> {
         let (mut reader, mut versions, mut byte_count) = (TreeReader::new(self), Vec::new(), 0);
@@ -127,24 +121,26 @@ impl Tables {
         };
         let mut is_complete = false;
         if let Some(branch) = self.find_row_branch(row) {
-            for mut range in branch.select_ranges(ranges) {
-                range.start = range.start.max(cursor.folded_path.clone().into());
-                let flow = self.scan_files(&range, row.number, |file| {
-                    let heads = reader.list_inherited_heads(&file)?;
-                    if is_complete && !heads.is_empty() {
-                        return Ok(ControlFlow::Break(file.folded_path));
-                    }
-                    is_complete = add_versions(&mut heads.into_iter());
-                    Ok(ControlFlow::Continue(()))
-                })?;
-                if let ControlFlow::Break(folded_path) = flow {
-                    return Ok((versions, Some(VersionCursor { entry_index: 0, folded_path })));
+            let mut range = branch.get_destination_range();
+            range.start = range.start.max(cursor.folded_path.clone().into());
+            let flow = self.scan_selection((paths, &range), row.number, |file| {
+                let heads = reader.list_inherited_heads(&file)?;
+                if is_complete && !heads.is_empty() {
+                    return Ok(ControlFlow::Break(file.folded_path));
                 }
+                is_complete = add_versions(&mut heads.into_iter());
+                Ok(ControlFlow::Continue(()))
+            })?;
+            if let ControlFlow::Break(folded_path) = flow {
+                return Ok((versions, Some(VersionCursor { entry_index: 0, folded_path })));
             }
             return Ok((versions, None));
         }
         let (id, selections) = self.visit_version(row.change_address, |first| {
-            Ok((first.header.id, self.select_entries(&first, ranges, cursor.entry_index)?))
+            Ok((
+                first.header.id,
+                self.select_entries(&first, paths, (cursor.entry_index, limit.saturating_add(1)))?,
+            ))
         })?;
         for entry_index in selections.into_iter().flatten() {
             if is_complete {
@@ -156,36 +152,31 @@ impl Tables {
         Ok((versions, None))
     }
 
-    /// Returns whether the change or branch at `row` has a version in `ranges`.
-    fn has_version_in(&self, row: &NumberRow, ranges: &[PathRange]) -> Result<bool> {
+    /// Returns whether the change or branch at `row` has a version in `paths`.
+    fn has_version_in(&self, row: &NumberRow, paths: &PathSet) -> Result<bool> {
         match self.find_row_branch(row) {
-            Some(branch) => self.has_inherited_file((&branch, row), ranges),
+            Some(branch) => self.has_inherited_file((&branch, row), paths),
             None => {
-                self.visit_version(row.change_address, |first| self.has_entry_in(&first, ranges))
+                self.visit_version(row.change_address, |first| self.has_entry_in(&first, paths))
             }
         }
     }
 
-    pub(super) fn has_entry_in(&self, first: &StoredVersion, ranges: &[PathRange]) -> Result<bool> {
-        for range in ranges {
-            if !self.find_entry_indexes(first, range)?.is_empty() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    pub(super) fn has_entry_in(&self, first: &StoredVersion, paths: &PathSet) -> Result<bool> {
+        Ok(self.find_selected_entry(first, paths, 0)?.is_some())
     }
 
-    /// Marks as incomplete those of `changes` whose trees have a part of an operation within `ranges`.
+    /// Marks as incomplete those of `changes` whose trees have a part of an operation within `paths`.
     fn mark_interruptions(
         &self,
         depot: &str,
-        ranges: &[PathRange],
+        paths: &PathSet,
         changes: &mut [ChangeDocument],
     ) -> Result<()> {
         let numbers = changes.iter().map(|change| change.number);
         let Some((first, last)) = numbers.clone().min().zip(numbers.max()) else { return Ok(()) };
-        let mut operations = Operations::list(self, depot, ranges, first..last)?;
-        let identified_operations = self.list_operations(depot, ranges, first..last + 1)?;
+        let mut operations = Operations::list(self, depot, paths, first..last)?;
+        let identified_operations = self.list_operations(depot, paths, first..last + 1)?;
         for change in changes.iter_mut().filter(|change| !change.is_incomplete) {
             change.is_incomplete = operations.interrupts_operation(change.number)?;
             for operation in &identified_operations {
@@ -220,15 +211,15 @@ impl ChangeSearch<'_> {
 
     /// Returns the change or branch at `row`, if it is selected.
     fn select_change(&self, row: &NumberRow) -> Result<Option<ChangeDocument>> {
-        let (tables, ranges) = (self.tables, &self.filter.ranges);
+        let (tables, paths) = (self.tables, &self.filter.paths);
         if let Some(branch) = tables.find_row_branch(row) {
             let is_selected = self.is_selected_author(&branch.record.branch.header.author)
-                && tables.has_inherited_file((&branch, row), ranges)?;
+                && tables.has_inherited_file((&branch, row), paths)?;
             return is_selected.then(|| tables.describe_number(row)).transpose();
         }
         tables.visit_version(row.change_address, |first| {
             let is_selected = self.is_selected_author(first.header.author)
-                && tables.has_entry_in(&first, ranges)?;
+                && tables.has_entry_in(&first, paths)?;
             is_selected.then(|| tables.describe_change(row, &first)).transpose()
         })
     }
@@ -240,8 +231,8 @@ impl ChangeSearch<'_> {
     /// Adds the unfinished operations to the filled page of `numbers`, and the last changes that have
     /// no selected file.
     fn add_operations(&mut self, numbers: Range<ChangeNumber>) -> Result<()> {
-        let &ChangeFilter { ref depot, ref ranges, is_oldest_first, limit, .. } = self.filter;
-        for operation in self.tables.list_operations(depot, ranges, numbers.clone())? {
+        let &ChangeFilter { ref depot, ref paths, is_oldest_first, limit, .. } = self.filter;
+        for operation in self.tables.list_operations(depot, paths, numbers.clone())? {
             let Some(end) = operation.end else {
                 let unfinished = UnfinishedOperation { id: operation.id, number: operation.start };
                 self.page.unfinished_operations.push(unfinished);
@@ -303,9 +294,9 @@ impl ChangeSearch<'_> {
         let (tables, Range { start, end }) = (self.tables, &self.page.remaining);
         let count_max = (end - start).min(HISTORY_VERSION_COUNT_MAX) as usize;
         let (mut addresses, mut branches) = (Vec::new(), Vec::new());
-        for range in &self.filter.ranges {
+        for range in self.filter.paths.get_outer_ranges(b"") {
             branches.extend(tables.list_branches(range));
-            let flow = tables.scan_files(range, 0, |file| {
+            let flow = tables.scan_selection((&self.filter.paths, range), 0, |file| {
                 let current = tables.require(file.state)?;
                 let states = tables.list_file_states(current, u64::MAX, count_max)?;
                 addresses.extend(states.iter().map(|state| state.get_latest_address()));
@@ -371,7 +362,7 @@ impl Catalog {
         if filter.includes_operations {
             search.add_operations(numbers)?;
         }
-        tables.mark_interruptions(&filter.depot, &filter.ranges, &mut search.page.changes)?;
+        tables.mark_interruptions(&filter.depot, &filter.paths, &mut search.page.changes)?;
         Ok(search.page)
     }
 
@@ -383,7 +374,7 @@ impl Catalog {
         paths: &PathSet,
     ) -> Result<bool> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
-        tables.has_version_in(&tables.require_number_row(depot, number)?, paths.get_ranges())
+        tables.has_version_in(&tables.require_number_row(depot, number)?, paths)
     }
 
     /// Returns change `number` with up to `limit` of its versions in both `range` and
@@ -402,20 +393,12 @@ impl Catalog {
             return Err(crate::StoreError::NotFound);
         }
         let row = tables.require_number_row(depot, number)?;
-        let ranges = readable_paths.intersect_range(range);
+        let paths = readable_paths.select_ranges([range]);
         let mut change = tables.describe_number(&row)?;
-        tables.mark_interruptions(depot, &ranges, from_mut(&mut change))?;
-        let is_partial = tables.has_version_in(&row, &list_gaps(range, &ranges))?;
+        tables.mark_interruptions(depot, &paths, from_mut(&mut change))?;
+        let is_partial = tables.has_version_in(&row, &paths.invert_within(range))?;
         let (versions, next_cursor) =
-            tables.list_row_versions(&row, &ranges, (cursor, limit.max(1)))?;
+            tables.list_row_versions(&row, &paths, (cursor, limit.max(1)))?;
         Ok(ChangeVersions { change, versions, next_cursor, is_partial })
     }
-}
-
-/// Returns the parts of `bounds` that are outside the ascending `ranges`, which are within it.
-fn list_gaps(bounds: &PathRange, ranges: &[PathRange]) -> Vec<PathRange> {
-    let starts = once(&bounds.start).chain(ranges.iter().map(|range| &range.end));
-    let ends = ranges.iter().map(|range| &range.start).chain([&bounds.end]);
-    let gaps = starts.zip(ends).filter(|(start, end)| start < end);
-    gaps.map(|(start, end)| PathRange { start: start.clone(), end: end.clone() }).collect()
 }

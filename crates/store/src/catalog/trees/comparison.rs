@@ -81,8 +81,7 @@ pub struct ComparisonPage {
 struct Comparison<'a> {
     reader: TreeReader<'a>,
     depot: &'a str,
-    /// Disjoint and ascending.
-    ranges: &'a [PathRange],
+    paths: &'a PathSet,
     /// The lower number first.
     rows: [NumberRow; 2],
     limit: usize,
@@ -141,16 +140,9 @@ impl Comparison<'_> {
     /// the numbers.
     fn choose_first_cursor(&self) -> Result<ComparisonCursor> {
         let [low, high] = self.rows.map(|row| row.number);
-        let mut remaining_counts = 0..(high - low).min(COUNTED_FILE_COUNT_MAX);
-        let mut count_file = |_| {
-            Ok(remaining_counts
-                .next()
-                .map_or(ControlFlow::Break(()), |_| ControlFlow::Continue(())))
-        };
-        for range in self.ranges.iter().filter(|_| low > 0) {
-            if self.reader.tables.scan_files(range, high, &mut count_file)?.is_break() {
-                return Ok(ComparisonCursor::Entry { number: low + 1, index: 0 });
-            }
+        let file_count = (high - low).min(COUNTED_FILE_COUNT_MAX) as usize + 1;
+        if low > 0 && self.reader.tables.has_file_count(self.paths, high, file_count)? {
+            return Ok(ComparisonCursor::Entry { number: low + 1, index: 0 });
         }
         Ok(ComparisonCursor::File { folded_path: String::new() })
     }
@@ -162,19 +154,18 @@ impl Comparison<'_> {
         bounds: &PathRange,
         numbers: RangeInclusive<ChangeNumber>,
     ) -> Result<Option<String>> {
-        for range in self.ranges.iter().filter_map(|range| range.intersect(bounds)) {
-            let flow = self.reader.tables.scan_files(&range, self.rows[1].number, |file| {
+        let flow = self.reader.tables.scan_selection(
+            (self.paths, bounds),
+            self.rows[1].number,
+            |file| {
                 if !self.begin_step() {
                     return Ok(ControlFlow::Break(file.folded_path));
                 }
                 self.compare_file(&file, |number| numbers.contains(&number))
                     .map(ControlFlow::Continue)
-            })?;
-            if flow.is_break() {
-                return Ok(flow.break_value());
-            }
-        }
-        Ok(None)
+            },
+        )?;
+        Ok(flow.break_value())
     }
 
     /// Adds `file` if it has content at the higher number, and returns whether it has.
@@ -202,9 +193,10 @@ impl Comparison<'_> {
     ) -> Result<Option<ComparisonCursor>> {
         let (tables, mut deletions) = (self.reader.tables, KnownDeletions::default());
         let mut mixed_directory = String::new();
-        for range in self.ranges {
-            while let Some(remainder) = range.intersect(&PathRange::starting_at(&first_path)) {
-                let flow = tables.scan_files(&remainder, self.rows[1].number, |file| {
+        loop {
+            let remainder = PathRange::starting_at(&first_path);
+            let flow =
+                tables.scan_selection((self.paths, &remainder), self.rows[1].number, |file| {
                     if !self.begin_step() {
                         return Ok(ControlFlow::Break((file.folded_path, true)));
                     }
@@ -223,35 +215,34 @@ impl Comparison<'_> {
                     // '0' follows '/', so it bounds the paths of a directory.
                     Ok(ControlFlow::Break((format!("{directory}0"), false)))
                 })?;
-                let ControlFlow::Break((folded_path, is_complete)) = flow else { break };
-                if is_complete {
-                    return Ok(Some(ComparisonCursor::File { folded_path }));
-                }
-                first_path = folded_path;
+            let ControlFlow::Break((folded_path, is_complete)) = flow else { return Ok(None) };
+            if is_complete {
+                return Ok(Some(ComparisonCursor::File { folded_path }));
             }
+            first_path = folded_path;
         }
-        Ok(None)
     }
 
     /// Adds every file with content and returns true, or else adds none.
     fn scan_subtree(&mut self) -> Result<bool> {
         let (tables, number) = (self.reader.tables, self.rows[1].number);
-        if tables.has_file_count(self.ranges, number, self.limit + 1)? {
+        if tables.has_file_count(self.paths, number, self.limit + 1)? {
             return Ok(false);
         }
         let mut deletions = KnownDeletions::default();
-        for range in self.ranges {
-            let flow = tables.scan_files(range, number, |file| match self.begin_step() {
-                true => {
-                    self.add_live_file(&file, &mut deletions).map(|_| ControlFlow::Continue(()))
+        let flow =
+            tables.scan_selection((self.paths, &PathRange::for_prefix("")), number, |file| {
+                match self.begin_step() {
+                    true => {
+                        self.add_live_file(&file, &mut deletions).map(|_| ControlFlow::Continue(()))
+                    }
+                    false => Ok(ControlFlow::Break(())),
                 }
-                false => Ok(ControlFlow::Break(())),
             })?;
-            if flow.is_break() {
-                self.page = ComparisonPage { digests: self.page.digests, ..Default::default() };
-                (self.byte_count, self.step_count) = (0, 0);
-                return Ok(false);
-            }
+        if flow.is_break() {
+            self.page = ComparisonPage { digests: self.page.digests, ..Default::default() };
+            (self.byte_count, self.step_count) = (0, 0);
+            return Ok(false);
         }
         Ok(true)
     }
@@ -281,7 +272,14 @@ impl Comparison<'_> {
                     }
                 }
                 let (id, mut selections) = tables.visit_version(row.change_address, |first| {
-                    Ok((first.header.id, tables.select_entries(&first, self.ranges, first_index)?))
+                    Ok((
+                        first.header.id,
+                        tables.select_entries(
+                            &first,
+                            self.paths,
+                            (first_index, PAGE_STEP_COUNT_MAX + 1),
+                        )?,
+                    ))
                 })?;
                 if selections.is_empty() {
                     selections.push(first_index..first_index);
@@ -370,17 +368,17 @@ impl Catalog {
         let [low, high] =
             [from.min(to), from.max(to)].map(|number| tables.require_number_row(depot, number));
         let range = PathRange::for_prefix(query.prefix.as_str());
-        let ranges = match &query.selection {
+        let paths = match &query.selection {
             FileSelection::ChangedWithin(paths, _)
             | FileSelection::Directory(paths, _)
-            | FileSelection::Subtree(paths) => paths.intersect_range(&range),
-            _ => vec![range],
+            | FileSelection::Subtree(paths) => paths.select_ranges([&range]),
+            _ => PathSet::from_iter([range]),
         };
         let digests = tables.get_tree_digests(depot, from.max(to))?;
         let mut comparison = Comparison {
             reader: TreeReader::new(tables),
             depot,
-            ranges: &ranges,
+            paths: &paths,
             rows: [low?, high?],
             limit: query.limit.max(1),
             page: ComparisonPage { digests, ..Default::default() },

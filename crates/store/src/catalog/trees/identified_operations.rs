@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::slice::from_ref;
 
 use deltastore_model::api::UnfinishedOperation;
 use deltastore_model::{
     ChangeNumber, OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE, OperationMark, PathRange,
+    PathSet,
 };
 
 use super::operations::PART_TIMEOUT_US;
@@ -67,17 +67,18 @@ impl Tables {
         range: &PathRange,
         number: ChangeNumber,
     ) -> Result<Option<UnfinishedOperation>> {
-        let operations = self.list_operations(depot, from_ref(range), number..number + 1)?;
+        let operations =
+            self.list_operations(depot, &PathSet::from_iter([range.clone()]), number..number + 1)?;
         let unfinished =
             operations.into_iter().find(|operation| operation.is_unfinished_at(number));
         Ok(unfinished.map(|Operation { id, start, .. }| UnfinishedOperation { id, number: start }))
     }
 
-    /// Returns the operations with a part in `ranges` that are unfinished or end at one of `numbers`.
+    /// Returns the operations with a part in `paths` that are unfinished or end at one of `numbers`.
     pub(super) fn list_operations(
         &self,
         depot: &str,
-        ranges: &[PathRange],
+        paths: &PathSet,
         numbers: Range<ChangeNumber>,
     ) -> Result<Vec<Operation>> {
         let [start, end] =
@@ -105,7 +106,7 @@ impl Tables {
         for (id, operation) in operations {
             for start in operation.parts.clone() {
                 let address = self.require_number_row(depot, start)?.change_address;
-                if self.visit_version(address, |first| self.has_entry_in(&first, ranges))? {
+                if self.visit_version(address, |first| self.has_entry_in(&first, paths))? {
                     selected.push(Operation { id, start, ..operation });
                     break;
                 }

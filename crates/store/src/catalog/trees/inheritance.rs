@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 
 use deltastore_model::{
     BRANCH_ORIGIN_ATTRIBUTE, ChangeNumber, CopySource, Entry, FilePath, NumberedBranch, PathRange,
-    Stamp, Version, VersionId, is_operation_attribute,
+    PathSet, Stamp, Version, VersionId, is_operation_attribute,
 };
 
 use super::reader::{TreeHead, TreeReader};
@@ -122,7 +122,16 @@ impl TreeReader<'_> {
 
     /// Returns whether a file in `range` has a head with content in the tree at `row`.
     pub fn has_live_file(&mut self, range: &PathRange, row: &NumberRow) -> Result<bool> {
-        let flow = self.tables.scan_files(range, row.number, |file| {
+        self.has_selected_live_file((&PathSet::from_iter([range.clone()]), range), row)
+    }
+
+    /// Like `has_live_file`, for the files of a set within a range.
+    pub fn has_selected_live_file(
+        &mut self,
+        selection: (&PathSet, &PathRange),
+        row: &NumberRow,
+    ) -> Result<bool> {
+        let flow = self.tables.scan_selection(selection, row.number, |file| {
             let heads = self.find_heads(&file, row)?;
             let is_live = heads.iter().any(|loaded| loaded.head.entry.content.is_some());
             Ok(if is_live { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })

@@ -35,6 +35,9 @@ impl Catalog {
         let row = tables.require_number_row(depot, number)?;
         let (mut reader, mut files) = (TreeReader::new(tables), Vec::new());
         let mut examine_file = |file: File| {
+            if !paths.contains(&file.folded_path) {
+                return Ok(ControlFlow::Continue(()));
+            }
             let heads = reader.find_heads(&file, &row)?;
             let entries = || heads.iter().map(|loaded| &loaded.head.entry);
             let Some(newest) = entries().rfind(|entry| entry.content.is_some()) else {
@@ -42,18 +45,16 @@ impl Catalog {
             };
             let attributes = Vec::from_iter(entries().map(|entry| entry.attributes.to_map()));
             let hashes = entries().map(|entry| entry.content.map(|content| content.hash));
-            let (has_conflict, mut is_directory) = (has_conflict(hashes.zip(&attributes)), false);
+            let has_conflict = has_conflict(hashes.zip(&attributes));
             let directory = PathRange::for_prefix(&format!("{}/", file.folded_path));
-            for range in paths.intersect_range(&directory) {
-                is_directory = is_directory || reader.has_live_file(&range, &row)?;
-            }
+            let is_directory = reader.has_selected_live_file((paths, &directory), &row)?;
             if has_conflict || is_directory {
                 files.push(IrregularFile { path: newest.path.clone(), has_conflict, is_directory });
             }
             let is_full = files.len() > FILE_COUNT_MAX;
             Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
         };
-        for range in paths.get_ranges() {
+        for range in paths.get_outer_ranges(b"") {
             if tables.scan_suspects(range, number, &mut examine_file)?.is_break() {
                 return Ok(None);
             }

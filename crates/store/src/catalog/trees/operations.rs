@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use deltastore_model::{ChangeNumber, PathRange};
+use deltastore_model::{ChangeNumber, PathSet};
 
 use super::reader::SCAN_COUNT;
 use crate::Result;
@@ -15,11 +15,11 @@ use crate::catalog::tables::Tables;
 pub(super) const PART_TIMEOUT_US: i64 = 3_600_000_000;
 const LATER_CHANGE_COUNT_MAX: u64 = 65_536;
 
-/// The incomplete changes that may affect the trees of some numbers within `ranges`.
+/// The incomplete changes that may affect the trees of some numbers within `paths`.
 pub(super) struct Operations<'a> {
     tables: &'a Tables,
     depot: &'a str,
-    ranges: &'a [PathRange],
+    paths: &'a PathSet,
     /// By the number of each, the first later number that it does not affect, once that is computed.
     ends: BTreeMap<ChangeNumber, Option<ChangeNumber>>,
 }
@@ -28,7 +28,7 @@ impl<'a> Operations<'a> {
     pub(super) fn list(
         tables: &'a Tables,
         depot: &'a str,
-        ranges: &'a [PathRange],
+        paths: &'a PathSet,
         numbers: Range<ChangeNumber>,
     ) -> Result<Self> {
         let [start, end] = [numbers.start.saturating_sub(LATER_CHANGE_COUNT_MAX), numbers.end]
@@ -39,14 +39,14 @@ impl<'a> Operations<'a> {
         };
         let rows = rows.iter().filter(|(_, operation_mark)| operation_mark.is_empty());
         let numbers = rows.filter_map(|(key, _)| keys::parse_trailing_address(key));
-        Ok(Self { tables, depot, ranges, ends: numbers.map(|number| (number, None)).collect() })
+        Ok(Self { tables, depot, paths, ends: numbers.map(|number| (number, None)).collect() })
     }
 
     /// The next complete change of the same author ends the operation of `part`.
     fn find_end(&self, part: ChangeNumber) -> Result<ChangeNumber> {
         let (tables, row) = (self.tables, self.tables.require_number_row(self.depot, part)?);
         let author = tables.visit_version(row.change_address, |first| {
-            Ok(tables.has_entry_in(&first, self.ranges)?.then(|| first.header.author.to_owned()))
+            Ok(tables.has_entry_in(&first, self.paths)?.then(|| first.header.author.to_owned()))
         })?;
         let Some(author) = author else { return Ok(part) };
         let mut numbers = part + 1..part + LATER_CHANGE_COUNT_MAX;

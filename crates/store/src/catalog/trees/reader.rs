@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use deltastore_model::api::{SharedFields, convert_time};
 use deltastore_model::{
-    ChangeId, ChangeNumber, Entry, FileId, NumberedBranch, PathRange, Version, VersionId,
+    ChangeId, ChangeNumber, Entry, FileId, NumberedBranch, PathSet, Version, VersionId, fold_path,
     intern_message,
 };
 use serde::{Deserialize, Serialize};
@@ -23,6 +23,8 @@ use crate::catalog::tables::{StoredVersion, Tables};
 
 /// The numbers that are taken from the index at once.
 pub(super) const SCAN_COUNT: usize = 256;
+/// How much longer each step of a search for an entry is than the previous one.
+const ENTRY_STEP_FACTOR: usize = 16;
 /// Bounds the memory of the cached changes, whose messages may be long.
 const CACHED_CHANGE_COUNT_MAX: usize = 256;
 
@@ -225,47 +227,67 @@ impl Tables {
         self.require(self.find_version(id.get_version_id(index), visit)?.into_option())
     }
 
-    /// Returns the indexes of the entries in `range` of the change that starts with `first`. The
-    /// entries are sorted, so it reads a logarithmic number of them.
-    pub(super) fn find_entry_indexes(
-        &self,
-        first: &StoredVersion,
-        range: &PathRange,
-    ) -> Result<Range<usize>> {
-        let count_entries_before = |bound: &[u8], mut start: usize| -> Result<usize> {
-            let is_before = |version: &StoredVersion| {
-                deltastore_model::fold_path(version.entry.path).as_bytes() < bound
-            };
-            let mut end = first.header.entry_count;
-            while start < end {
-                let middle = start.midpoint(end);
-                let is_middle_before = match middle {
-                    0 => is_before(first),
-                    _ => {
-                        self.visit_entry(first.header.id, middle, |entry| Ok(is_before(&entry)))?
-                    }
-                };
-                (start, end) = if is_middle_before { (middle + 1, end) } else { (start, middle) };
-            }
-            Ok(start)
-        };
-        let start = count_entries_before(&range.start, 0)?;
-        Ok(start..count_entries_before(&range.end, start)?)
+    fn read_entry_path(&self, first: &StoredVersion, index: usize) -> Result<String> {
+        match index {
+            0 => Ok(fold_path(first.entry.path)),
+            _ => self
+                .visit_entry(first.header.id, index, |version| Ok(fold_path(version.entry.path))),
+        }
     }
 
-    /// Returns the nonempty results of `find_entry_indexes` for `ranges`, from `first_index` on.
+    /// Returns the first index from `start` on whose entry is not before `bound`. The entries are sorted,
+    /// so it reads a number of them that is logarithmic in the distance.
+    fn find_entry_index(
+        &self,
+        first: &StoredVersion,
+        mut start: usize,
+        bound: &[u8],
+    ) -> Result<usize> {
+        let (mut end, mut step) = (first.header.entry_count, 1_usize);
+        while start < end {
+            let middle = start.midpoint(end).min(start.saturating_add(step));
+            let is_before = self.read_entry_path(first, middle)?.as_bytes() < bound;
+            (start, end) = if is_before { (middle + 1, end) } else { (start, middle) };
+            step = step.saturating_mul(ENTRY_STEP_FACTOR);
+        }
+        Ok(start)
+    }
+
+    /// Returns the first entry of `paths` from `index` on in the change that starts with `first`, and the
+    /// end of its run.
+    pub(super) fn find_selected_entry(
+        &self,
+        first: &StoredVersion,
+        paths: &PathSet,
+        mut index: usize,
+    ) -> Result<Option<(usize, Vec<u8>)>> {
+        while index < first.header.entry_count {
+            let run = paths.find_run(&self.read_entry_path(first, index)?);
+            if run.is_included {
+                return Ok(Some((index, run.end)));
+            } else if paths.get_outer_ranges(&run.end).is_empty() {
+                break;
+            }
+            index = self.find_entry_index(first, index + 1, &run.end)?;
+        }
+        Ok(None)
+    }
+
+    /// Returns the indexes of the entries of `paths` from `index` on, or at least the first `count_max`.
     pub(super) fn select_entries(
         &self,
         first: &StoredVersion,
-        ranges: &[PathRange],
-        first_index: usize,
+        paths: &PathSet,
+        (mut index, count_max): (usize, usize),
     ) -> Result<Vec<Range<usize>>> {
-        let mut selections = Vec::new();
-        for range in ranges {
-            let indexes = self.find_entry_indexes(first, range)?;
-            selections.push(indexes.start.max(first_index)..indexes.end);
+        let (mut selections, mut count) = (Vec::new(), 0);
+        while count < count_max
+            && let Some((start, end_path)) = self.find_selected_entry(first, paths, index)?
+        {
+            index = self.find_entry_index(first, start + 1, &end_path)?;
+            selections.push(start..index);
+            count += index - start;
         }
-        selections.retain(|indexes| !indexes.is_empty());
         Ok(selections)
     }
 }

@@ -1,0 +1,27 @@
+# Rights as a graph of paths
+
+**Problem.** 10,000 denials in 3,500 branches are 35 million ranges, and 6,000 users may each have others.
+
+| option | why not |
+|---|---|
+| expand to a fixed point, shared by equal users | still the product, and endless for a branch inside its source |
+| sort the mappings by their dependencies | a directory that is branched back into its source makes a cycle, in which no order is right |
+| one deterministic automaton for each user | exponential at worst, and at least 70 KB for each user after each new branch |
+| rewrite each path backward, with a budget | says nothing about subtrees, which listings need |
+| refuse cyclic mappings | `branch create game game/release` is one, and acyclic mappings can double the paths too |
+| **one nondeterministic automaton for all users** | chosen |
+
+The rules' paths and the destinations form a trie. A destination links to every node that its source reaches, also through other links, which is a least fixed point and so has no order.
+A check walks the trie with the set of nodes of the path and of its sources. A set of matching rules adds two bits to each node: its value, and whether anything below differs. The second answers "all of this source" in one walk.
+
+A replica gets the nodes with exclusions under the listed directory, and their hash names the rights there. Scans follow the files, and ask the filter where a run of equal paths ends.
+
+The fixed point also denies paths that no branch has filled, such as `main/old/old/secret` after a branch of `main` into `main/old`. Such a file would be a copy after one more merge, so that is the safe side.
+
+## Bounds
+
+Each bound denies, except the last.
+
+- Resolving one source takes at most 100,000 steps. Otherwise its destination is denied to every user with a denial.
+- A directory has at most 16,384 sources with exclusions.
+- A workspace needs the keys themselves. Their expansion stops where a cycle repeats, and has a budget; past it a poll fails and names the remedy.
