@@ -4,7 +4,7 @@ SHELL := scripts/run-job
 .SHELLFLAGS = $@ $(if $(filter $@,$(BACKGROUND_JOBS)),background,foreground)
 .ONESHELL:
 
-RELEASES := 0.3.0 0.3.1 0.2.0 0.1.0
+RELEASES := 0.4.0 0.3.0 0.3.1 0.2.0 0.1.0
 UPGRADE_JOBS := $(RELEASES:%=upgrade-%)
 RELEASE_JOBS := $(RELEASES:%=release-%)
 WINDOWS_SHARDS := 1 2 3

@@ -220,3 +220,28 @@ def test_locks_of_a_name_include_the_top_level_file(client, depot):
     for path in (depot, f"{depot}/a", f"{depot}.txt"):
         client.lock_files(path, workspace="desk")
     assert sorted(lock.path for lock in client.list_locks(depot)) == [depot, f"{depot}/a"]
+
+
+def test_prefix_can_be_a_file_whose_sibling_is_unreadable(client, url, depot):
+    path = f"{depot}/config.ini"
+    client.save_change(ChangeEntry(name, b"1", []) for name in (path, f"{path}.secret"))
+    client.create_tag(f"{depot}/one", depot)
+    token = client._send_json("POST", "/v1/tokens", {"user": "ada", "read": [path]})["token"]
+    for user in (client, Client(url, token)):
+        for files in (
+            user.get_tree(path, 1),
+            user.get_change_versions(path, 1),
+            user.get_tag_entries(f"{depot}/one", path),
+            user.compare_trees(path, 0, 1),
+        ):
+            assert [file.path for file in files] == [path]
+
+
+def test_tag_of_a_subdirectory_is_compared_only_within_it(client, depot):
+    for index, name in enumerate(("art/hero", "art/wall", "code/main")):
+        client.save_file(f"{depot}/{name}", b"1", parents=[])
+        client.create_tag(f"{depot}/{index}", f"{depot}/art")
+    assert len(client.compare_trees(depot, f"{depot}/0", f"{depot}/2")) == 1
+    assert len(client.compare_trees(f"{depot}/art", f"{depot}/0", 3)) == 1
+    with pytest.raises(InvalidRequestError):
+        client.compare_trees(depot, f"{depot}/0", 3)

@@ -69,3 +69,16 @@ def test_invalid_origin_stores_nothing(client, depot):
     with pytest.raises(InvalidRequestError, match="needs a copy source"):
         client.save_file(a.path, b"2", parents=[a], origin="copy")
     assert len(client.list_changes(f"{depot}/")) == 3
+
+
+def test_renamed_link_stays_a_link_unless_it_gets_new_content(client, depot):
+    attributes = {"symbolic_link": "true"}
+    link = client.save_file(f"{depot}/link", b"target", parents=[], attributes=attributes)
+    edited, renamed, _ = client.save_change(
+        [
+            ChangeEntry(f"{depot}/a", b"content", [], copied_from=link, origin="copy"),
+            ChangeEntry(f"{depot}/b", link, [], origin="rename"),
+            ChangeEntry(link.path, None, [link]),
+        ]
+    )
+    assert (edited.attributes, renamed.attributes) == ({}, attributes)

@@ -68,7 +68,9 @@ def test_released_branches_open_whole_and_continue(release, current, tmp_path):
     [saved] = current.run_command("heads", "lines/edited/notes.txt")["heads"]
     assert saved["parents"] == [head["id"]]
     repeated = current.run_command("branch", "create", "lines/edited", "lines/nested")
-    assert (repeated["change"], repeated["copied_count"]) == (None, 0)
+    # From 0.4.0, a branch within a depot is a numbered entry of its log.
+    expected_number = None if RELEASE_VERSION < "0.4" else 4
+    assert (repeated["change"], repeated["copied_count"]) == (expected_number, 0)
     current.run_command("clone", "lines/tagged", "tagged")
     current.run_command("cherry-pick", "game", "2", cwd="tagged")
     check_files(tmp_path / "tagged", 1)

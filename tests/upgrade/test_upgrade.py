@@ -17,16 +17,16 @@ from conftest import RELEASE_VERSION, select_fields
 from deltastore import Client
 
 # The newest format of both log segments and workspace states that the release reads.
-RELEASE_FORMAT = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3, "0.3.1": 4}[RELEASE_VERSION]
+RELEASE_FORMAT = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3, "0.3.1": 4, "0.4.0": 5}[RELEASE_VERSION]
 # The formats that this checkout writes.
 SEGMENT_FORMAT = 5
 WORKSPACE_FORMAT = 5
 requires_depot_log = pytest.mark.skipif(
     RELEASE_VERSION == "0.1.0", reason="0.1.0 has no change numbers, locks or pins"
 )
-HAS_SUPPORTED_CLIENTS = RELEASE_VERSION == "0.3.1"
+HAS_SUPPORTED_CLIENTS = RELEASE_VERSION >= "0.3.1"
 requires_supported_clients = pytest.mark.skipif(
-    not HAS_SUPPORTED_CLIENTS, reason="new nodes serve only the clients of the latest release"
+    not HAS_SUPPORTED_CLIENTS, reason="new nodes serve only the clients of 0.3.1 and later"
 )
 
 

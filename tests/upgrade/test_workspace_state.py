@@ -171,6 +171,7 @@ def test_marked_merge_of_the_release_can_be_decided(release, current, tmp_path):
     assert len(report["conflicts"]) == conflict_count
 
 
+@pytest.mark.skipif(RELEASE_VERSION >= "0.4", reason="it records file ids")
 def test_first_sync_records_the_file_ids_that_the_release_lacked(release, current, tmp_path):
     names = ("synced", "outdated", "moved")
     release.run_command("clone", "game", "ann")

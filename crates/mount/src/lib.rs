@@ -60,6 +60,7 @@ pub struct MountOptions {
 pub struct Mount {
     pub revision: Revision,
     pub directory: PathBuf,
+    device: Option<Vec<u8>>,
     unmounter: SessionUnmounter,
     session_end: oneshot::Receiver<std::io::Result<()>>,
 }
@@ -159,6 +160,8 @@ impl Mount {
             }
         })
         .await?;
+        let device = mount_point::find_device(&directory)
+            .map_err(|error| Error::from_io(&directory, error))?;
         volume.notifier.get_or_init(|| session.notifier());
         let (unmounter, (end_sender, session_end)) =
             (session.unmount_callable(), oneshot::channel());
@@ -171,7 +174,15 @@ impl Mount {
             }
         });
         wait_for_file_clock(mount_time).await;
-        Ok(Self { revision, directory, unmounter, session_end })
+        Ok(Self { revision, directory, device, unmounter, session_end })
+    }
+
+    /// Leaves `directory` alone if it has another mount now, as after a lazy unmount.
+    fn unmount(&mut self) -> std::io::Result<()> {
+        match mount_point::find_device(&self.directory)? == self.device {
+            true => self.unmounter.unmount(),
+            false => Ok(()),
+        }
     }
 
     /// Serves until another program unmounts the directory, or until `stop` ends and this does.
@@ -179,7 +190,7 @@ impl Mount {
     pub async fn serve_until(mut self, stop: impl Future<Output = ()>) -> Result<()> {
         let result = tokio::select! {
             result = &mut self.session_end => result.unwrap_or(Ok(())),
-            () = stop => self.unmounter.unmount(),
+            () = stop => self.unmount(),
         };
         result.map_err(|error| Error::from_io(&self.directory, error))
     }
@@ -187,6 +198,6 @@ impl Mount {
 
 impl Drop for Mount {
     fn drop(&mut self) {
-        let _ = self.unmounter.unmount();
+        let _ = self.unmount();
     }
 }

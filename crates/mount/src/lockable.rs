@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use deltastore_client::{
-    Client, Error, ListedFile, Result, Tree, Version, VersionReference, ignore_error,
+    Client, Error, ListedFile, Result, Tag, Tree, Version, VersionReference, ignore_error,
 };
 use deltastore_model::api::{PATTERN_FILE_BYTES_MAX, PatternsQuery, PatternsReply};
 use deltastore_model::{ErrorCode, FilePath, fold_path};
@@ -49,19 +49,29 @@ async fn read_patterns(client: &Client, heads: &[Version]) -> Result<Vec<u8>> {
 
 impl LockableFiles {
     pub async fn fetch_inherited(client: &Client, tree: &Tree) -> Result<Self> {
-        let (prefix, number) = (&tree.prefix, tree.position.number);
+        // As in a workspace, a tag that is not exactly a numbered tree inherits the latest files.
+        let (prefix, number) = match &tree.tag {
+            Some(Tag { tag, .. }) => {
+                (&tree.prefix, tag.number.filter(|_| tag.difference_count == 0))
+            }
+            None => (&tree.prefix, Some(tree.position.number)),
+        };
         let fetch_file = async |directory: String| {
-            let heads =
-                fetch_heads(client, &Tree::at_number(&directory, number), &directory).await?;
+            let heads = match number {
+                Some(number) => {
+                    fetch_heads(client, &Tree::at_number(&directory, number), &directory).await?
+                }
+                None => {
+                    let path = FilePath::parse(&format!("{directory}{LOCKABLE_FILE}"))?;
+                    ignore_error(client.get_heads(&path).await, ErrorCode::Forbidden)?
+                        .unwrap_or_default()
+                }
+            };
             Result::Ok((fold_path(&directory), read_patterns(client, &heads).await?))
         };
         let directories = list_ancestors(prefix).skip(1).map(String::from);
         let fetches = try_join_all(Vec::from_iter(directories.map(fetch_file)));
-        let query = match &tree.tag {
-            Some(tag) => PatternsQuery { tag: Some(tag.tag.name.clone()), ..Default::default() },
-            None => PatternsQuery { number: Some(number), ..Default::default() },
-        };
-        let query = PatternsQuery { prefix: prefix.clone(), ..query };
+        let query = PatternsQuery { prefix: prefix.clone(), number, ..Default::default() };
         let fetch_hidden = client.query_depot::<PatternsReply>("/v1/patterns", prefix, &query);
         let (readable, hidden) = futures::join!(fetches, fetch_hidden);
         let mut inherited = BTreeMap::from_iter(readable?);

@@ -14,19 +14,25 @@ pub const SUBTYPE: &str = "deltastore";
 
 /// Returns whether the last mount on the canonical path `directory` is one of this program.
 pub fn is_mount_point(directory: &Path) -> io::Result<bool> {
+    Ok(find_device(directory)?.is_some())
+}
+
+/// Returns the device number of that mount, which no other has while its process serves it.
+pub fn find_device(directory: &Path) -> io::Result<Option<Vec<u8>>> {
     let escape_byte = |&byte: &u8| match byte {
         b' ' | b'\t' | b'\n' | b'\\' => format!("\\{byte:03o}").into_bytes(),
         _ => vec![byte],
     };
     let escaped = Vec::from_iter(directory.as_os_str().as_bytes().iter().flat_map(escape_byte));
-    let table = fs::read("/proc/self/mounts")?;
-    let find_type = |line: &[u8]| match line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
-        [_, path, kind, ..] if path == escaped => {
-            Some(kind == format!("fuse.{SUBTYPE}").as_bytes())
+    let (table, kind) = (fs::read("/proc/self/mountinfo")?, format!("fuse.{SUBTYPE}"));
+    let parse_line = |line: &[u8]| match &line.split(|&byte| byte == b' ').collect::<Vec<_>>()[..] {
+        [_, _, device, _, path, rest @ ..] if *path == escaped => {
+            let is_own = rest.windows(2).any(|pair| pair == [b"-", kind.as_bytes()]);
+            Some(is_own.then(|| device.to_vec()))
         }
         _ => None,
     };
-    Ok(table.rsplit(|&byte| byte == b'\n').find_map(find_type).unwrap_or(false))
+    Ok(table.rsplit(|&byte| byte == b'\n').find_map(parse_line).flatten())
 }
 
 fn detach_mount(directory: &Path) -> io::Result<()> {

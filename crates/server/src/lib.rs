@@ -27,7 +27,7 @@ pub use auth::{ClusterSecret, create_identity, has_revocation, read_token_id};
 pub use certificates::watch_reload_signal;
 pub use config::{Limits, NodeConfig, read_text_file};
 pub use process::describe_running_binary;
-pub use startup::{raise_open_file_limit, run_node, watch_stop_signals};
+pub use startup::{check_node_files, raise_open_file_limit, run_node, watch_stop_signals};
 
 /// The listener and the HTTP mechanics, which the proxy shares.
 pub mod frontend {

@@ -53,14 +53,19 @@ impl Metrics {
         }
     }
 
+    /// Counts one refused save if the cluster has caused any of the errors of one request.
+    pub fn record_save_errors(&self, codes: impl IntoIterator<Item = ErrorCode>) {
+        if codes.into_iter().any(|code| code.get_http_status() >= 500) {
+            self.refused_saves.inc();
+        }
+    }
+
     pub fn record_request(&self, route_index: usize, error: Option<ErrorCode>, duration: Duration) {
         let Some(code) = error else {
             return self.route_durations[route_index].observe(duration.as_secs_f64());
         };
-        if matches!(ROUTES[route_index].handler, Handler::Authenticated(Access::Save, _))
-            && code.get_http_status() >= 500
-        {
-            self.refused_saves.inc();
+        if matches!(ROUTES[route_index].handler, Handler::Authenticated(Access::Save, _)) {
+            self.record_save_errors([code]);
         }
         let code = serde_json::json!(code).as_str().unwrap_or_default().to_owned();
         let labels = vec![("operation", ROUTES[route_index].operation.to_owned()), ("code", code)];

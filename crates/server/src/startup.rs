@@ -118,6 +118,25 @@ fn start_service(
     Ok(service)
 }
 
+/// Also returns the earliest expiry time of the certificates.
+fn create_network(
+    config: &NodeConfig,
+) -> anyhow::Result<(Arc<TcpNetwork>, Arc<Certificates>, i64)> {
+    let identity = config.load_identity(&config.certificate_file, &config.key_file)?;
+    let network = TcpNetwork::new(&identity, config.transport.clone())
+        .context("authority_file, certificate_file, key_file or [transport] is invalid")?;
+    let certificates = Certificates::new(config.clone(), network.clone());
+    let expiry_time_s = certificates.load_files()?;
+    Ok((network, certificates, expiry_time_s))
+}
+
+/// Loads every file that a start loads before it opens the stores.
+pub fn check_node_files(config: &NodeConfig) -> anyhow::Result<()> {
+    create_network(config)?;
+    ClusterSecret::load(&config.secret_file)?;
+    config.load_layout().map(drop)
+}
+
 /// Returns the clients' socket if the node is to restart.
 async fn serve_node(
     config: NodeConfig,
@@ -127,11 +146,7 @@ async fn serve_node(
     let mut stop_signal = pin!(watch_stop_signals()?);
     let inherited_listener = take_inherited_listener()?;
     let (reload_signals, disk_signals) = (watch_reload_signal()?, watch_reload_signal()?);
-    let identity = config.load_identity(&config.certificate_file, &config.key_file)?;
-    let network = TcpNetwork::new(&identity, config.transport.clone())
-        .context("authority_file, certificate_file, key_file or [transport] is invalid")?;
-    let certificates = Certificates::new(config.clone(), network.clone());
-    let expiry_time_s = certificates.load_files()?;
+    let (network, certificates, expiry_time_s) = create_network(&config)?;
     // The ports open after the stores, so that peers and clients fail over instead of waiting.
     let service = start_service(&config, network.clone(), monitor)?;
     service.metrics.certificate_expiry_time_s.set(expiry_time_s);

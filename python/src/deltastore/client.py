@@ -45,6 +45,7 @@ _FOLLOW_WAIT_MS = 5000
 _READ_WORK_BYTES = (0, 32 << 20, 256 << 20, 2 << 30)
 _STAGING_RESTART_COUNT_MAX = 3
 _LISTING_RESTART_COUNT_MAX = 8
+_LINK_ATTRIBUTE = "symbolic_link"
 # `import git` marks single versions with the first five, and new content is no link's target.
 _UNINHERITED_ATTRIBUTES = (
     "git_commit",
@@ -52,7 +53,7 @@ _UNINHERITED_ATTRIBUTES = (
     "git_prefix",
     "git_branch_point",
     "merge_time",
-    "symbolic_link",
+    _LINK_ATTRIBUTE,
 )
 
 
@@ -81,14 +82,21 @@ def _check_complete(reply: Json) -> None:
         )
 
 
-def _read_under_prefix(prefix: str, read_items: Callable[[str], list[Json]]) -> list[Json]:
-    """Return the results of read_items for the directory prefix and the file of that name."""
+def _read_under_prefix(prefix: str, read_items: Callable[[str, bool], list[Json]]) -> list[Json]:
+    """Return the results of read_items for the directory prefix and the file of that name.
+
+    The second argument of read_items tells it to accept a reply that the token's rights have filtered.
+    """
     text, directory = _build_path_query(prefix)["prefix"], _format_directory(prefix)
+    files = []
     if text != directory:
-        # The token may read the directory, but not every path that starts with text.
+        # The token may read the file and the directory, but not every path that starts with text.
         with suppress(errors.ForbiddenError):
-            return [item for item in read_items(text) if _has_whole_segments(prefix, item["path"])]
-    return read_items(directory)
+            return [i for i in read_items(text, False) if _has_whole_segments(prefix, i["path"])]
+        with suppress(errors.ForbiddenError):
+            items = [i for i in read_items(text, True) if _has_whole_segments(prefix, i["path"])]
+            files = [item for item in items if item["path"].count("/") == text.count("/")]
+    return [*files, *read_items(directory, False)]
 
 
 def _check_tag_covers(reply: Json, prefix: str) -> None:
@@ -201,6 +209,8 @@ class Client:
                 copied = entry.source if isinstance(entry.source, Version) else entry.copied_from
                 bases = [copied] if copied else entry.parents
                 attributes = self._inherit_attributes(entry.path, bases)
+                if isinstance(entry.source, Version) and _LINK_ATTRIBUTE in entry.source.attributes:
+                    attributes[_LINK_ATTRIBUTE] = entry.source.attributes[_LINK_ATTRIBUTE]
                 entries[index] = replace(entry, attributes=attributes)
 
         def stage_and_commit() -> list[Version]:
@@ -331,7 +341,12 @@ class Client:
             return []
 
     def _read_pages(
-        self, field: str, resource: str, path: str | None = None, **query: Any
+        self,
+        field: str,
+        resource: str,
+        path: str | None = None,
+        accepts_partial: bool = False,
+        **query: Any,
     ) -> list[Json]:
         """Return field of all pages of one state, starting again if the cursor expires."""
 
@@ -339,7 +354,8 @@ class Client:
             items, cursor = [], None
             while True:
                 page = self._get_json(resource, path, limit=_PAGE_LENGTH, cursor=cursor, **query)
-                _check_complete(page)
+                if not accepts_partial:
+                    _check_complete(page)
                 items += records.join_changes(page, field)
                 if (cursor := page["next_cursor"]) is None:
                     return items
@@ -382,9 +398,10 @@ class Client:
     def get_tag_entries(self, name: str, prefix: str = "") -> list[TagEntry]:
         """Return the versions of a tag that lie under prefix, which a partial tag must cover."""
 
-        def read_entries(text: str) -> list[Json]:
+        def read_entries(text: str, accepts_partial: bool) -> list[Json]:
             reply = self._get_json("tags", name, prefix=text)
-            _check_complete(reply)
+            if not accepts_partial:
+                _check_complete(reply)
             _check_tag_covers(reply, prefix)
             return list(reply["entries"])
 
@@ -447,11 +464,18 @@ class Client:
 
     def get_change_versions(self, prefix: str, change: int | str) -> list[Version]:
         """Return the versions under prefix of the change with this number or id."""
-        versions = _read_under_prefix(
-            prefix, lambda text: self._read_pages("versions", "changes", str(change), prefix=text)
-        )
+
+        def read_versions(text: str, accepts_partial: bool) -> list[Json]:
+            with suppress(errors.NotFoundError):
+                name = str(change)
+                return self._read_pages("versions", "changes", name, accepts_partial, prefix=text)
+            return []
+
+        versions = _read_under_prefix(prefix, read_versions)
         if not versions:
-            raise errors.NotFoundError(f"{change=} has no version under {prefix=}")
+            raise errors.NotFoundError(
+                f"{change=} does not exist, or has no version under {prefix=}"
+            )
         return list(map(records.parse_version, versions))
 
     def get_change_number(self, prefix: str, *, at: datetime | None = None) -> int:
@@ -461,15 +485,19 @@ class Client:
 
     def get_tree(self, prefix: str, number: int) -> list[ListedFile]:
         """Return the files under prefix at a change number. A file's newest head is its last."""
-        files = _read_under_prefix(
-            prefix, lambda text: self._read_pages("files", "tree", prefix=text, number=number)
-        )
-        return list(map(records.parse_listed_file, files))
+
+        def read_files(text: str, accepts_partial: bool) -> list[Json]:
+            return self._read_pages(
+                "files", "tree", None, accepts_partial, prefix=text, number=number
+            )
+
+        return list(map(records.parse_listed_file, _read_under_prefix(prefix, read_files)))
 
     def compare_trees(self, prefix: str, old: int | str, new: int | str) -> list[FileDifference]:
-        """Return the files under the directory prefix that differ between two numbers or tags."""
+        """Return the files under prefix that differ between two numbers or tags."""
         directory = _format_directory(prefix)
-        query: Json = {"prefix": directory}
+        query: Json = {}
+        covered_prefixes = set()
         for side, tree in (("from", old), ("to", new)):
             is_tag = isinstance(tree, str)
             selector: Json = {"tag" if is_tag else "number": tree}
@@ -477,8 +505,19 @@ class Client:
             _check_complete(base)
             if is_tag:
                 _check_tag_covers(base["tag"], prefix)
+            tag_prefix = base["tag"]["tag"]["prefix"] if is_tag else ""
+            covered = max(directory, tag_prefix, key=len)
+            covered_prefixes.add(unicodedata.normalize("NFC", covered).casefold())
             query[f"{side}_tag" if is_tag else side] = tree
-        differences = map(records.parse_difference, self._read_pages("files", "diff", **query))
+        if len(covered_prefixes) > 1:
+            raise errors.InvalidRequestError(
+                f"a tag has only prefix={max(covered_prefixes, key=len)!r}, not all of {prefix=}"
+            )
+
+        def read_files(text: str, accepts_partial: bool) -> list[Json]:
+            return self._read_pages("files", "diff", None, accepts_partial, prefix=text, **query)
+
+        differences = map(records.parse_difference, _read_under_prefix(prefix, read_files))
         return sorted(differences, key=lambda difference: difference.path.casefold())
 
     def create_branch(

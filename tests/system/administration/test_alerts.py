@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import re
 import shutil
 import signal
@@ -13,7 +14,8 @@ from urllib.parse import urlsplit
 import pytest
 
 from cluster import Client, wait_until
-from operations import TopologyWriter, open_dev, read_metric
+from farms.mounts import mount_file_system
+from operations import TopologyWriter, open_dev, read_metric, stage_contents
 
 RULES = Path(__file__).parents[3] / "deploy/alerts.yml"
 # That alert follows the free space of the test machine, so it is tested with given samples.
@@ -55,6 +57,22 @@ async def test_metrics_and_rules_pass_promtool(cluster):
     await asyncio.to_thread(subprocess.run, ["promtool", "check", "rules", RULES], check=True)
     size = await read_metric(cluster.nodes[0].client, "data_volume_size_bytes")
     assert size == shutil.disk_usage(cluster.nodes[0].data_directory).total
+
+
+async def test_a_refused_staging_counts_as_one_refused_save(tmp_path):
+    async with open_dev() as cluster:
+        node = cluster.nodes[0]
+        cluster.kill_nodes([node])
+        shutil.rmtree(node.data_directory)
+        with mount_file_system(node.data_directory, "-t", "tmpfs", "tmpfs", "-o", "size=100M"):
+            cluster.restart_nodes([node])
+            await cluster.wait_until_converged()
+            for index in range(100):
+                frames = [({"path": f"game/{index}-{n}"}, os.urandom(60_000)) for n in range(40)]
+                if any("receipt" not in r for r in await stage_contents(node.client, frames)):
+                    break
+            assert await read_metric(node.client, "refused_saves_total") == 1
+            cluster.kill_nodes([node])
 
 
 def check_firing_alerts(directory, samples, expected):

@@ -153,6 +153,12 @@ async def test_bad_installation_restarts_no_node(tmp_path):
             assert "node=b1: " in error["message"] and expected in error["message"]
         install_binary([second], tmp_path / "next")
         config_path = Path(second.command[-1])
+        key_path = config_path.with_name("node.key")
+        key = key_path.read_bytes()
+        shutil.copy(Path(first.command[-1]).with_name("node.key"), key_path)
+        error = await run_upgrade(admin, expected_status=1)
+        assert "node=b1: " in error["message"] and "key_file" in error["message"]
+        key_path.write_bytes(key)
         config_path.write_text("unknown_setting = 1\n" + config_path.read_text())
         error = await run_upgrade(admin, expected_status=1)
         assert "unknown_setting" in error["message"]

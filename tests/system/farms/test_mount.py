@@ -3,6 +3,7 @@
 import errno
 import mmap
 import os
+import re
 import shutil
 import tempfile
 from contextlib import contextmanager
@@ -285,7 +286,11 @@ async def test_an_ordinary_user_mounts_updates_and_replaces_a_killed_mount(clust
 def open_overlay(lower, parent):
     for name in ("upper", "work"):
         (parent / name).mkdir(exist_ok=True)
-    options = f"lowerdir={lower},upperdir={parent}/upper,workdir={parent}/work"
+    manual = (Path(__file__).parents[3] / "docs/build/farms.md").read_text()
+    [features] = re.findall(r"workdir=work(\S*) build", manual)
+    # Some kernels turn this on by default, so the manual's options must turn it off.
+    options = f"redirect_dir=on,lowerdir={lower},upperdir={parent}/upper,workdir={parent}/work"
+    options += features
     with mount_file_system(parent / "build", "-t", "overlay", "overlay", "-o", options) as build:
         yield build
 
@@ -314,6 +319,18 @@ bpy.ops.wm.save_as_mainfile(filepath=sys.argv[-1] + "/scene.blend")
 bpy.ops.file.make_paths_relative()
 bpy.ops.wm.save_mainfile()
 """
+
+
+async def test_overlay_shows_a_saved_file_in_a_directory_that_a_build_created(cluster, tmp_path):
+    admin = cluster.nodes[0].client
+    for path in ("main.c", "generated/config.h"):
+        await admin.save_file(f"redirects/{path}", b"source")
+    async with open_mount(admin, "redirects", tmp_path / "tree", "--change", "1") as mount:
+        with open_overlay(mount.directory, tmp_path) as build:
+            write_files(build, {"generated/main.o": b"output"})
+        await mount.update_tree("--change", "2")
+        with open_overlay(mount.directory, tmp_path) as build:
+            assert sorted(os.listdir(build / "generated")) == ["config.h", "main.o"]
 
 
 async def test_make_writes_through_overlayfs_and_rebuilds_only_what_changed(cluster, tmp_path):

@@ -10,7 +10,7 @@ import pytest
 
 from cluster import wait_until
 from farms.mounts import check_errno, drop_cached_pages, mount_file_system, open_mount, run_program
-from operations import MIB, create_user, open_dev, run_cli, save_change
+from operations import MIB, create_user, open_dev, run_cli, save_change, send_json
 
 CACHE = ".deltastore-cache"
 PREFETCH_LIFETIME_S = 5
@@ -233,3 +233,29 @@ async def test_mounts_and_workspaces_fetch_each_content_once_and_an_edit_as_a_de
         check_files(tmp_path / "clone", files | edited)
         assert received_bytes < 100_000
         relay.close()
+
+
+async def test_a_detached_mount_leaves_its_successor_mounted(cluster, tmp_path):
+    admin, depot = cluster.nodes[0].client, "detached"
+    root, files = tmp_path / "mount", await save_files(admin, depot)
+    async with open_mount(admin, depot, root) as first:
+        with (root / "0/small").open("rb"):
+            run_program("umount", "--lazy", root)
+            async with open_mount(admin, depot, root):
+                first.process.terminate()
+                assert await first.process.wait() == 0
+                check_files(root, files)
+
+
+async def test_a_tag_without_a_number_has_the_lockable_files_above_it(cluster, tmp_path):
+    admin, depot = cluster.nodes[0].client, "unnumbered"
+    await admin.save_file(f"{depot}/.deltastorelockable", b"*.blend\n")
+    path = f"{depot}/main/castle.blend"
+    entries = [{"path": path, "id": (await admin.save_file(path, b"1"))["id"]}]
+    tag = f"{depot}/1.0"
+    reply = await send_json(
+        admin, "PUT", f"/v1/tags/{tag}", prefix=f"{depot}/main/", entries=entries
+    )
+    assert reply.status == 201, reply
+    async with open_mount(admin, f"{depot}/main", tmp_path / "mount", "--tag", tag) as mount:
+        assert (mount.directory / "castle.blend").stat().st_mode & 0o222 == 0

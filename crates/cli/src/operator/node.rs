@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
-use deltastore_server::{NodeConfig, describe_running_binary};
+use deltastore_server::{NodeConfig, check_node_files, describe_running_binary};
 use tracing_subscriber::EnvFilter;
 
 use super::membership::{NodeCommand, run_node_command};
@@ -19,7 +19,7 @@ pub struct NodeArguments {
     /// Run the node that this file describes, until SIGINT or SIGTERM; --json logs JSON lines
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Only check the configuration, and describe this binary as JSON
+    /// Only check the configuration, layout, secret and certificates, and describe this binary as JSON
     #[arg(long, requires = "config")]
     check: bool,
     #[command(subcommand)]
@@ -51,8 +51,7 @@ fn run_node(config_path: &Path, context: &Context) -> anyhow::Result<()> {
 }
 
 fn check_config(config_path: &Path) -> anyhow::Result<()> {
-    let config = NodeConfig::load(config_path)?;
-    config.load_layout()?;
+    check_node_files(&NodeConfig::load(config_path)?)?;
     println!("{}", serde_json::to_string(&describe_running_binary()?)?);
     Ok(())
 }

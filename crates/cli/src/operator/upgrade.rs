@@ -94,18 +94,23 @@ fn check_quorums(layout: &Layout, reports: &[BinaryReport]) -> anyhow::Result<()
     Ok(())
 }
 
-/// Describes each node of `hashes` that does not run that binary, or is not ready.
+/// Describes each node of `hashes` that does not run that binary, or is not ready. A node of a lost site
+/// never is.
 async fn list_pending_nodes(
     client: &Client,
     hashes: &BTreeMap<Name, ContentHash>,
 ) -> deltastore_client::Result<Vec<String>> {
     let reports = client.get_json::<BinariesReply>("/v1/binaries").await?.nodes;
     let cluster: ClusterReply = client.get_json("/v1/cluster").await?;
+    let layout = client.get_layout().await?.layout;
+    let lost_sites = layout.sites.iter().filter(|site| site.state == SiteState::Lost);
+    let lost_names = Vec::from_iter(lost_sites.flat_map(|site| &site.nodes).map(|node| &node.name));
     let describe_problem = |BinaryReport { name, binaries, failure }: BinaryReport| {
         let hash = hashes.get(&name)?;
         let problem = match binaries {
             None => failure?.message,
             Some(binaries) if binaries.running.hash != *hash => "it runs another binary".into(),
+            Some(_) if lost_names.contains(&&name) => return None,
             Some(_) if cluster.find_status(&name).is_some_and(|s| s.is_ready()) => return None,
             Some(_) => "it is catching up".into(),
         };

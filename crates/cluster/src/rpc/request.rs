@@ -73,7 +73,7 @@ pub(crate) trait Request:
 }
 
 /// Nodes of different versions refuse each other.
-pub const PROTOCOL_VERSION: u8 = 6;
+pub const PROTOCOL_VERSION: u8 = 7;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Header<'a> {

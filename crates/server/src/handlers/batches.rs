@@ -137,7 +137,11 @@ pub async fn stage_contents(call: &mut Call) -> HandlerResult {
         let (requests, frames): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
         node.stage_contents(requests).await.into_iter().zip(frames).map(create_receipt).collect()
     });
-    let results = receipts.await.into_iter().map(|receipt| match receipt {
+    let receipts = receipts.await;
+    call.service
+        .metrics
+        .record_save_errors(receipts.iter().filter_map(|r| Some(r.as_ref().err()?.code)));
+    let results = receipts.into_iter().map(|receipt| match receipt {
         Ok(receipt) => StageResult::Receipt(receipt),
         Err(error) => StageResult::Failure(error.into()),
     });
