@@ -20,7 +20,7 @@ def reload_scene(file: OpenFile, discards_edits: bool = False) -> None:
     if not file.get_location().exists():
         raise CommandError("The file was moved or deleted. This scene is only in memory now.")
     has_edits = bpy.data.is_dirty or any(image.is_dirty for image in bpy.data.images)
-    if has_edits and not discards_edits:
+    if (has_edits or file.has_unwritten_edits) and not discards_edits:
         file.notice = "Files have changed. The scene was not reloaded, because it has edits."
     else:
         bpy.ops.wm.open_mainfile(filepath=str(file.get_location()), load_ui=False)
@@ -44,34 +44,54 @@ def refresh_status(file: OpenFile) -> Steps:
 
 
 def mark_file(file: OpenFile) -> Generator[list[str], Result, Json]:
-    was_open = bool(file.status.get("open") or file.status.get("locked"))
+    if not file.is_marked():
+        file.set_mark_ownership(True)
     result = yield ["edit", "--accept-update", "--", file.path]
     if result.document.get("updated"):
         # The scene is no newer than the version that was replaced.
         file.loaded_id = file.loaded_id or file.get_base_id()
-    file.owns_mark |= not was_open
     yield from refresh_status(file)
     if result.document.get("error") == "locked" and file.list_other_locks():
         raise CommandError(f"{file.list_other_locks()[0]['user']} has locked this file.")
     return result.get_report()
 
 
+def update_marked_file(file: OpenFile) -> Generator[list[str], Result, int]:
+    """Mark the file, and bring it up to date unless it has changes. Return how many were updated."""
+    count = len((yield from mark_file(file))["updated"])
+    is_outdated = bool(file.versions) and file.versions[0]["id"] != file.get_base_id()
+    if is_outdated and not (file.status["locked"] or file.status["files"] or file.is_pinned()):
+        # `edit` updates only a lockable file, and `sync` only one without a mark.
+        yield ["edit", "--close", "--", file.path]
+        result = yield ["sync", "--", file.path]
+        yield from mark_file(file)
+        count += len(result.get_report()["files"])
+    return count
+
+
 def lock_file(file: OpenFile) -> Steps:
-    if (yield from mark_file(file))["updated"]:
+    if (yield from update_marked_file(file)):
         reload_scene(file)
 
 
 def open_scene(file: OpenFile, locks: bool) -> Steps:
     """Lock the file, unless it is new or pinned, or someone else has it."""
     yield from refresh_status(file)
+    # A killed session leaves its temporary directory.
+    if file.owns_mark() or (file.has_unwritten_edits and file.read_record().get("mark_owner")):
+        file.set_mark_ownership(file.is_marked())
     is_taken = any(not lock["shared"] for lock in file.list_other_locks())
-    is_pinned = file.status["pin"] or any(entry["pin"] for entry in file.status["path_pins"])
-    if locks and file.get_base_id() and not (is_taken or is_pinned or file.status["open"]):
+    if locks and file.get_base_id() and not (is_taken or file.is_pinned() or file.status["open"]):
         yield from lock_file(file)
 
 
 def close_scene(file: OpenFile) -> Steps:
-    yield ["edit", "--close", "--", file.path]
+    """An earlier job may still take the lock, so the ownership is read when this one runs."""
+    if file.owns_mark():
+        yield ["edit", "--close", "--", file.path]
+        # A file with changes stays locked, until a later session has saved them.
+        file.status = (yield ["status", "--", file.path]).get_report()
+        file.set_mark_ownership(file.is_marked())
 
 
 def unlock_file(file: OpenFile) -> Steps:
@@ -91,6 +111,16 @@ def check_overwrite(file: OpenFile) -> Steps:
         )
 
 
+def check_origin(file: OpenFile) -> None:
+    """Fail if the scene may precede the working file, and no version is known to conflict from."""
+    may_be_older = file.has_other_writer() or (file.has_unwritten_edits and file.stamp is None)
+    if may_be_older and file.get_base_id() and not file.loaded_id:
+        raise CommandError(
+            "Nothing was saved, because it is unknown which version this scene is from. "
+            "Keep it with Save As, or press Ctrl+S first to let it replace the latest version."
+        )
+
+
 def write_scene(file: OpenFile) -> None:
     if file is not open_file.current:
         raise CommandError(f"{file.path} was closed before it was saved.")
@@ -104,6 +134,7 @@ def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bo
     yield from check_overwrite(file)
     if file.get_base_id() and not file.status.get("open"):
         yield from mark_file(file)
+    check_origin(file)
     write_scene(file)
     paths = [file.path]
     if patterns:
@@ -135,7 +166,7 @@ def sync_workspace(file: OpenFile) -> Steps:
     yield from refresh_status(file)
     # `sync` leaves a marked file alone.
     if file.status["open"] and file.status["outdated"] and not file.status["files"]:
-        count += len((yield from mark_file(file))["updated"])
+        count += yield from update_marked_file(file)
     file.notice = f"Updated {count} file{'' if count == 1 else 's'}."
     for entry in report["conflicts"] + report["unsaved"]:
         file.notice += f"\n{entry['path']} has a conflict, and was not updated."

@@ -16,6 +16,8 @@ from .preferences import get_preferences
 STAMP_PROPERTY = "deltastore_stamp"
 
 load_start_ns = 0
+# The open file's name and stamp, and whether the scene had edits, before Blender's latest save.
+state_before_save: tuple[str, FileStamp | None, bool] = ("", None, False)
 
 
 def list_local_scenes() -> list[Any]:
@@ -27,20 +29,23 @@ def set_scene_stamps(stamp: FileStamp | None) -> None:
         scene[STAMP_PROPERTY] = json.dumps(stamp)
 
 
+def list_scene_stamps() -> list[FileStamp | None]:
+    scenes = list_local_scenes()
+    return [json.loads(scene[STAMP_PROPERTY]) for scene in scenes if STAMP_PROPERTY in scene]
+
+
 def switch_file(file: OpenFile | None) -> None:
     previous, open_file.current = open_file.current, file
     if previous and file and previous.get_location() == file.get_location():
-        file.owns_mark, file.notice = previous.owns_mark, previous.notice
-    elif previous and previous.owns_mark:
+        file.notice = previous.notice
+    elif previous:
         jobs.start_job(previous, "Unlocking", actions.close_scene(previous))
 
 
 def read_loaded_stamp(file: OpenFile) -> FileStamp | None:
     """Return the stamp of the working file that the scene is from, or `None` if that is unknown."""
-    for scene in list_local_scenes():
-        if STAMP_PROPERTY in scene:
-            recovered_stamp: FileStamp | None = json.loads(scene[STAMP_PROPERTY])
-            return recovered_stamp
+    if recovered_stamps := list_scene_stamps():
+        return recovered_stamps[0]
     if (stamp := file.read_stamp()) is None:
         return None
     stat = file.get_location().stat()
@@ -60,7 +65,7 @@ def follow_loaded_file(*_: Any) -> None:
         file = None
     switch_file(file)
     if file:
-        file.stamp = read_loaded_stamp(file)
+        file.stamp, file.has_unwritten_edits = read_loaded_stamp(file), bool(list_scene_stamps())
         set_scene_stamps(file.stamp)
         jobs.start_job(file, "Opening", actions.identify_scene(file))
     # A render farm neither locks nor needs the cluster.
@@ -69,20 +74,38 @@ def follow_loaded_file(*_: Any) -> None:
 
 
 @bpy.app.handlers.persistent
-def remove_scene_stamps(*_: Any) -> None:
+def restore_scene_stamps(*_: Any) -> None:
+    if file := open_file.current:
+        set_scene_stamps(file.stamp)
+
+
+@bpy.app.handlers.persistent
+def prepare_save(*_: Any) -> None:
+    global state_before_save
+    filepath = bpy.data.filepath
+    state_before_save = (filepath, open_file.read_stamp(Path(filepath)), bpy.data.is_dirty)
     for scene in list_local_scenes():
         scene.pop(STAMP_PROPERTY, None)
+    # No handler runs after a save that fails.
+    bpy.app.timers.register(restore_scene_stamps)
 
 
 @bpy.app.handlers.persistent
 def follow_written_file(*_: Any) -> None:
     file, current = open_file.locate_file(bpy.data.filepath), open_file.current
+    filepath, stamp, was_dirty = state_before_save
+    is_copy = (filepath, stamp) == (bpy.data.filepath, open_file.read_stamp(Path(filepath)))
+    if is_copy:
+        if current:
+            current.has_unwritten_edits |= was_dirty
+        restore_scene_stamps()
+        return
     if file and current and file.get_location() == current.get_location():
         file = current
     else:
         switch_file(file)
     if file:
-        file.stamp = file.read_stamp()
+        file.stamp, file.has_unwritten_edits = file.read_stamp(), False
         set_scene_stamps(file.stamp)
         file.write_record()
     if file and not bpy.app.background:
@@ -94,7 +117,9 @@ def list_handlers() -> list[tuple[list[Any], Any]]:
     return [
         (handlers.load_pre, record_load_start),
         (handlers.load_post, follow_loaded_file),
-        (handlers.save_pre, remove_scene_stamps),
+        (handlers.undo_post, restore_scene_stamps),
+        (handlers.redo_post, restore_scene_stamps),
+        (handlers.save_pre, prepare_save),
         (handlers.save_post, follow_written_file),
     ]
 
@@ -103,6 +128,7 @@ def follow_open_file() -> None:
     """Adopt a file that was open before the add-on was enabled. Its version is unknown."""
     if open_file.current is None and (file := open_file.locate_file(bpy.data.filepath)):
         switch_file(file)
+        restore_scene_stamps()
         jobs.start_job(file, "Refreshing", actions.refresh_status(file))
 
 

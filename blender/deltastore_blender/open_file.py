@@ -12,6 +12,17 @@ from .commands import Json
 # The size and the modification time.
 FileStamp = list[int]
 
+# How many earlier states of a file keep their versions, for the scenes that are recovered from them.
+EARLIER_STAMP_COUNT_MAX = 200
+
+
+def read_stamp(location: Path) -> FileStamp | None:
+    try:
+        stat = location.stat()
+    except OSError:
+        return None
+    return [stat.st_size, stat.st_mtime_ns]
+
 
 @dataclass
 class OpenFile:
@@ -22,8 +33,8 @@ class OpenFile:
     loaded_id: str | None = None
     # The working file as this scene last read or wrote it.
     stamp: FileStamp | None = None
-    # Whether the add-on took the lock or the mark, and so releases it when the file is closed.
-    owns_mark: bool = False
+    # Set after a recovery or Save Copy, which clear `bpy.data.is_dirty` and do not write the file.
+    has_unwritten_edits: bool = False
     status: Json = field(default_factory=dict)
     versions: list[Json] = field(default_factory=list)
     notice: str = ""
@@ -33,11 +44,7 @@ class OpenFile:
         return self.root / self.path
 
     def read_stamp(self) -> FileStamp | None:
-        try:
-            stat = self.get_location().stat()
-        except OSError:
-            return None
-        return [stat.st_size, stat.st_mtime_ns]
+        return read_stamp(self.get_location())
 
     def get_base_id(self) -> str | None:
         """Return the version that the workspace takes for the working file's base."""
@@ -51,6 +58,12 @@ class OpenFile:
         has_other_base = bool(self.status) and self.loaded_id not in (None, self.get_base_id())
         return has_other_base or self.has_other_writer()
 
+    def is_marked(self) -> bool:
+        return bool(self.status.get("open") or self.status.get("locked"))
+
+    def is_pinned(self) -> bool:
+        return bool(self.status["pin"] or any(entry["pin"] for entry in self.status["path_pins"]))
+
     def list_heads(self, field_name: str) -> list[Json]:
         return [head for entry in self.status.get(field_name, []) for head in entry["heads"]]
 
@@ -62,17 +75,41 @@ class OpenFile:
         name = hashlib.sha256(bytes(self.get_location())).hexdigest()[:32]
         return Path(directory, f"{name}.json")
 
+    def read_record(self) -> Json:
+        try:
+            record: Json = json.loads(self.get_record_path().read_text())
+        except (FileNotFoundError, ValueError):
+            return {}
+        return record
+
+    def update_record(self, **fields: object) -> None:
+        self.get_record_path().write_text(json.dumps(self.read_record() | fields))
+
+    def list_recorded_ids(self) -> list[Json]:
+        """Return the pairs of `stamp` and `loaded_id`, the newest first."""
+        record = self.read_record()
+        newest = {name: record.get(name) for name in ("stamp", "loaded_id")}
+        return [entry for entry in (newest, *record.get("earlier", [])) if entry["stamp"]]
+
     def write_record(self) -> None:
         """Store what the file with `stamp` derives from, since the workspace may assume a newer version."""
-        record = {"stamp": self.stamp, "loaded_id": self.loaded_id}
-        self.get_record_path().write_text(json.dumps(record))
+        earlier = [entry for entry in self.list_recorded_ids() if entry["stamp"] != self.stamp]
+        earlier = earlier[:EARLIER_STAMP_COUNT_MAX]
+        self.update_record(stamp=self.stamp, loaded_id=self.loaded_id, earlier=earlier)
 
     def read_recorded_id(self) -> str | None:
-        try:
-            record = json.loads(self.get_record_path().read_text())
-        except (OSError, ValueError):
-            return None
-        return record["loaded_id"] if record["stamp"] == self.stamp else None
+        entries = self.list_recorded_ids()
+        return next((entry["loaded_id"] for entry in entries if entry["stamp"] == self.stamp), None)
+
+    def set_mark_ownership(self, owns_mark: bool) -> None:
+        """A session is identified by its temporary directory, which Blender removes when it ends."""
+        self.update_record(mark_owner=bpy.app.tempdir if owns_mark else None)
+
+    def owns_mark(self) -> bool:
+        """Return whether this session took the lock or the mark, or inherits it from an ended one."""
+        if not (owner := self.read_record().get("mark_owner")):
+            return False
+        return owner == bpy.app.tempdir or not (bpy.app.background or Path(owner).exists())
 
 
 # `None` while the open file is in no workspace.

@@ -70,10 +70,14 @@ def open_scene(path=SCENE):
 
 def save_as_colleague(height):
     run_cli("bob", "edit", "--accept-update", "--", NAME)
-    edit = f"import bpy; bpy.data.objects['Cube'].location.z = {height}; bpy.ops.wm.save_mainfile()"
-    command = [bpy.app.binary_path, "--background", "--factory-startup", ROOT / "bob" / NAME]
-    subprocess.run([*command, "--python-expr", edit], check=True, capture_output=True)
+    edit_with_other_program(ROOT / "bob" / NAME, height)
     return run_cli("bob", "save", "-m", f"Height {height}")["files"][0]["id"]
+
+
+def edit_with_other_program(path, height):
+    edit = f"import bpy; bpy.data.objects['Cube'].location.z = {height}; bpy.ops.wm.save_mainfile()"
+    command = [bpy.app.binary_path, "--background", "--factory-startup", path]
+    subprocess.run([*command, "--python-expr", edit], check=True, capture_output=True)
 
 
 def create_project():
@@ -179,6 +183,112 @@ def recover_session():
     yield
     assert [head["parents"] for head in list_heads()] == [[loaded_id]] * 2, get_file()
     assert b"deltastore_stamp" not in SCENE.read_bytes()
+
+
+def quit_with_edit():
+    open_scene()
+    yield
+    set_height(9)
+    yield
+
+
+def keep_recovered_scene():
+    loaded_id = list_heads()[0]["id"]
+    save_as_colleague(4)
+    for opens_working_file in (False, True):
+        if opens_working_file:
+            open_scene()
+            yield
+            set_height(5)
+            operators.save(message="Raise the cube")
+            yield
+        bpy.ops.wm.recover_last_session()
+        yield
+        operators.sync()
+        yield
+        assert (get_height(), get_file().loaded_id) == (9, loaded_id), get_file()
+
+    get_file().get_record_path().rename(ROOT / "record.json")
+    bpy.ops.wm.recover_last_session()
+    yield
+    content = SCENE.read_bytes()
+    operators.save(message="Save an unknown version")
+    yield
+    assert "unknown which version" in get_file().notice and SCENE.read_bytes() == content
+    (ROOT / "record.json").replace(get_file().get_record_path())
+
+    bpy.ops.wm.recover_last_session()
+    yield
+    operators.save(message="Save the recovered scene")
+    yield
+    parents = {head["message"]: head["parents"] for head in list_heads()}
+    assert len(parents) == 2 and parents["Save the recovered scene"] == [loaded_id], parents
+
+
+def save_copy():
+    set_height(9)
+    edit_with_other_program(SCENE, 4)
+    content = SCENE.read_bytes()
+    bpy.ops.wm.save_as_mainfile(filepath=str(ROOT / "copy.blend"), copy=True)
+    yield
+    check_state("The file has changed: reload it")
+    operators.save(message="Save over it")
+    yield
+    assert "another program" in get_file().notice and SCENE.read_bytes() == content
+    operators.sync()
+    yield
+    assert get_height() == 9
+    operators.revert()
+    yield
+
+
+def quit_with_written_edit():
+    open_scene()
+    yield
+    set_height(9)
+    bpy.ops.wm.save_mainfile()
+    yield
+
+
+def save_in_second_session():
+    assert list_holders() == ["ann"]
+    open_scene()
+    yield
+    operators.save(message="Raise the cube")
+    yield
+    bpy.ops.wm.read_homefile(load_ui=False)
+    yield
+    assert list_holders() == []
+
+    open_scene()
+    bpy.ops.wm.read_homefile(load_ui=False)
+    yield
+    assert list_holders() == [], "a scene that was closed before its job ran is locked"
+
+    run_cli("ann", "edit", "--", NAME)
+    open_scene()
+    yield
+    bpy.ops.wm.read_homefile(load_ui=False)
+    yield
+    assert list_holders() == ["ann"], "a lock of the command line was released"
+    run_cli("ann", "edit", "--close", "--", NAME)
+
+
+def update_unlockable_scene():
+    bpy.ops.wm.read_homefile(load_ui=False)
+    yield
+    run_cli("ann", "rm", ".deltastorelockable")
+    run_cli("ann", "save", "-m", "Lock nothing", ".deltastorelockable")
+    run_cli("bob", "sync")
+    save_as_colleague(1)
+    open_scene()
+    yield
+    assert get_height() == 1
+    save_as_colleague(2)
+    operators.sync()
+    yield
+    assert get_height() == 2
+    check_state("Open by you")
 
 
 def use_old_versions():

@@ -19,6 +19,10 @@ SCENARIOS = Path(__file__).with_name("scenarios.py")
     [
         ["work_under_locks"],
         ["save_stale_scenes", "recover_session"],
+        ["quit_with_edit", "keep_recovered_scene"],
+        ["save_copy"],
+        ["quit_with_written_edit", "save_in_second_session"],
+        ["update_unlockable_scene"],
         ["use_old_versions"],
         ["save_textures"],
         ["keep_restored_work"],
@@ -49,4 +53,4 @@ async def test_scenario(cluster, tmp_path, scenarios):
         assert "The scenario has passed" in output and "Traceback" not in output, output
         # Quitting releases the lock of a file without changes.
         reply = await admin.send_request("GET", f"/v1/locks?prefix={scenarios[0]}/")
-        assert reply.get_json()["locks"] == []
+        assert len(reply.get_json()["locks"]) == (scenario == "quit_with_written_edit")
