@@ -121,7 +121,7 @@ fn run_clone(arguments: CloneArguments, context: &Context) -> anyhow::Result<Exi
 }
 
 fn run_switch(prefix: &str, context: &Context) -> anyhow::Result<ExitStatus> {
-    let mut session = Session::open_with(context, Workspace::open_for_switch)?;
+    let mut session = Session::open(context)?;
     let report = session.run_online("switch", async |workspace, depot| {
         commands::switch_branch(workspace, depot, prefix).await
     })?;

@@ -1,11 +1,12 @@
-//! One function for each command. Each observes the three states, asks the planner, and gives the
-//! plan to the executor.
+//! One function for each command. Each passes the `gate`, observes the three states, asks the planner,
+//! and gives the plan to the executor.
 
 pub(crate) mod branch_merge;
 pub(crate) mod diff;
 pub(crate) mod edit;
 pub(crate) mod executor;
 mod file_ids;
+pub(crate) mod gate;
 pub(crate) mod held_locks;
 pub(crate) mod lock;
 pub(crate) mod lock_holder;

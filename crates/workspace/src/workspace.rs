@@ -9,12 +9,12 @@ use std::{fs, io};
 use deltastore_client::{Activity, Error, Result, create_idempotency_key, normalize_prefix};
 
 use crate::commands::executor::recovery::recover_writes;
+use crate::commands::gate::{Admission, Command, check_command};
 use crate::commands::lock_holder::{
     create_initial_holder, create_unique_holder, forget_copied_locks, update_holder_root,
 };
 use crate::commands::observe::find_unmatched_paths;
 use crate::names::{LOST_AND_FOUND, STATE_DIRECTORY, check_name};
-use crate::paths::quote_argument;
 use crate::prefix::Prefix;
 use crate::remote::Cluster;
 use crate::remote::client::{Connection, Remote};
@@ -40,6 +40,9 @@ pub struct Workspace {
     /// Whether this is a snapshot of a workspace that is read-only or has a running command. It
     /// changes nothing.
     pub(crate) is_snapshot: bool,
+    /// `None` until a command has passed the gate.
+    pub(crate) admission: Option<Admission>,
+    pub(crate) warnings: Vec<String>,
     _lock: Option<File>,
 }
 
@@ -159,23 +162,6 @@ impl Workspace {
     /// Opens the workspace that contains `directory`, and completes the bookkeeping of a command
     /// that was interrupted.
     pub fn open(directory: &Path) -> Result<Self> {
-        Self::open_for_switch(directory)?.check_unswitched()
-    }
-
-    fn check_unswitched(self) -> Result<Self> {
-        let Some(prefix) = self.state.get_setting(setting::PENDING_SWITCH)? else {
-            return Ok(self);
-        };
-        let [new, old] =
-            [&prefix, self.get_prefix()].map(|p| quote_argument(p.trim_end_matches('/')));
-        Err(Error::NeedsDecision(format!(
-            "a switch has not ended; unless it is still running, run `deltastore switch {new}` to \
-             complete it, or `deltastore switch {old}` to go back"
-        )))
-    }
-
-    /// Like `open`, also if a `switch` was interrupted.
-    pub fn open_for_switch(directory: &Path) -> Result<Self> {
         let root = locate_root(directory)?;
         Self::open_root(&root, Some(acquire_lock(&root)?))
     }
@@ -188,7 +174,8 @@ impl Workspace {
             Err(Error::Io { source, .. }) if is_write_denied(&source) => None,
             result => result?,
         };
-        Self::open_root(&root, lock)?.check_unswitched()
+        let workspace = Self::open_root(&root, lock)?;
+        check_command(&workspace, Command::Inspect).map(|()| workspace)
     }
 
     fn open_root(root: &Path, lock: Option<File>) -> Result<Self> {
@@ -232,7 +219,13 @@ impl Workspace {
             root: format_root(files.get_root()),
             suffix: String::new(),
         });
-        Ok(Self { prefix, state, files, cache, holder, is_snapshot: false, _lock: None })
+        let (is_snapshot, admission, warnings, _lock) = Default::default();
+        Ok(Self { prefix, state, files, cache, holder, is_snapshot, admission, warnings, _lock })
+    }
+
+    /// Returns the warnings about the unfinished operations that commands have abandoned, even failed ones.
+    pub fn take_warnings(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.warnings)
     }
 
     /// Returns `remote` with the cache of this workspace.

@@ -73,13 +73,13 @@ async fn create_tag(client: &Client, arguments: CreateArguments) -> anyhow::Resu
     if let Some(change) = change {
         request.number = Some(client.get_position(&request.prefix, change).await?.number);
     } else if let Some(mut workspace) = workspace {
-        let unsaved_count =
-            commands::get_status(&mut workspace, &Selection::select_all())?.files.len();
-        commands::check_omitted_files(&workspace)?;
         let connection =
             workspace.connect(Remote { client, start_progress: &|_| Default::default() });
         let depot = workspace.open_depot(&connection);
-        let request = commands::add_tag_files(&workspace, &depot, request).await?;
+        let request = commands::add_tag_files(&mut workspace, &depot, request).await?;
+        let unsaved_count =
+            commands::get_status(&mut workspace, &Selection::select_all())?.files.len();
+        commands::check_omitted_files(&workspace)?;
         let tag = client.put_tag(&name, &request).await?;
         if unsaved_count > 0 {
             let files = format_count(unsaved_count, "file");

@@ -8,7 +8,7 @@ use deltastore_workspace::{Depot, Selection, Workspace};
 use super::{Printer, run_with_bars};
 use crate::context::Context;
 use crate::login::has_cluster;
-use crate::output::ProgressBar;
+use crate::output::{ProgressBar, print_warning};
 
 /// Runs `operation` with the part of the cluster that `workspace` tracks.
 pub fn run_online<T>(
@@ -17,7 +17,7 @@ pub fn run_online<T>(
     label: &str,
     operation: impl AsyncFnOnce(&mut Workspace, &Depot<'_>) -> deltastore_client::Result<T>,
 ) -> anyhow::Result<T> {
-    run_with_bars(
+    let result = run_with_bars(
         context,
         |total_bytes| ProgressBar::new(label, total_bytes),
         async |remote| {
@@ -25,7 +25,13 @@ pub fn run_online<T>(
             let depot = workspace.open_depot(&connection);
             operation(workspace, &depot).await
         },
-    )
+    );
+    print_warnings(workspace);
+    result
+}
+
+fn print_warnings(workspace: &mut Workspace) {
+    workspace.take_warnings().iter().for_each(|warning| print_warning(warning));
 }
 
 pub struct Session<'a> {
@@ -45,7 +51,7 @@ impl<'a> Session<'a> {
         Self::open_with(context, Workspace::open_for_reading)
     }
 
-    pub fn open_with(
+    fn open_with(
         context: &'a Context,
         open: fn(&Path) -> deltastore_client::Result<Workspace>,
     ) -> anyhow::Result<Self> {
@@ -76,7 +82,9 @@ impl<'a> Session<'a> {
         operation: impl AsyncFnOnce(&mut Workspace, Option<&Depot<'_>>) -> deltastore_client::Result<T>,
     ) -> anyhow::Result<T> {
         if is_offline || !has_cluster()? {
-            return Ok(self.context.block_on(operation(&mut self.workspace, None))?);
+            let result = self.context.block_on(operation(&mut self.workspace, None));
+            print_warnings(&mut self.workspace);
+            return Ok(result?);
         }
         self.run_online("write", async |workspace, depot| operation(workspace, Some(depot)).await)
     }

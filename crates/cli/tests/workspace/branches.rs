@@ -5,6 +5,7 @@ mod inherited;
 mod merges;
 mod reused_paths;
 mod switches;
+mod unfinished;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;

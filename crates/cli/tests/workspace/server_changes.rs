@@ -53,6 +53,25 @@ fn versions_that_a_restored_cluster_lacks_are_unsaved_work() {
 }
 
 #[test]
+fn an_unsaved_merge_does_not_keep_a_lost_version_from_being_saved() {
+    let mut faults = FaultyCluster::start();
+    let (ann, dash) = (User::create_clone(&faults.cluster, "a"), User::new(&faults.cluster, "a"));
+    ann.save_file("main/level", "1\n2\n3\n", 0);
+    ann.run_json(&["branch", "create", "game/main", "game/dash"], 0);
+    ann.save_file("main/level", "main\n2\n3\n", 0);
+    faults.take_backup();
+    dash.run_json(&["clone", "game/dash", "."], 0);
+    dash.save_file("level", "1\n2\nlost\n", 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    faults.restore_backup();
+    assert!(dash.run_text(&["sync"], 3).contains("has ended"));
+    dash.run_json(&["merge", "--abort"], 1);
+    dash.run_json(&["save", "-m", "again"], 0);
+    ann.run_json(&["sync"], 0);
+    assert_eq!(ann.read_text("dash/level"), "main\n2\nlost\n");
+}
+
+#[test]
 fn a_sync_follows_the_rights_of_the_current_token() {
     let (cluster, ann, _) = start_pair(&[("art/a", "1"), ("code/b", "1"), ("maps/c", "1")]);
     for rights in [&["--read=game/art/"][..], &["--read=game/art/", "--read=game/code"]] {

@@ -36,6 +36,15 @@ fn get_source(edge: &AncestryEdgeDocument) -> BranchPoint {
     BranchPoint { directory: edge.source.clone(), number: edge.source_number }
 }
 
+impl FromIterator<AncestryEdgeDocument> for MergeGraph {
+    fn from_iter<I: IntoIterator<Item = AncestryEdgeDocument>>(edges: I) -> Self {
+        let mut graph = Self::default();
+        edges.into_iter().for_each(|edge| graph.add_edge(edge));
+        graph.remove_overtaken_merges();
+        graph
+    }
+}
+
 impl MergeGraph {
     fn add_edge(&mut self, edge: AncestryEdgeDocument) {
         self.edges.insert((fold_path(&edge.destination), edge.number), edge);

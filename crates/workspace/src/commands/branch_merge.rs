@@ -15,18 +15,18 @@ use deltastore_model::{ErrorCode, fold_path};
 use crate::commands::branch_merge::matching::Triple;
 use crate::commands::branch_merge::pending::{finish_writes, restart_merge, summarize_merge};
 use crate::commands::branch_merge::trees::{Differences, load_differences};
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::check_unlocked;
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{
     check_affected_files, check_replaced_files, execute_merge, plan_merge,
 };
-use crate::commands::observe::{load_constraints, observe_keys};
-use crate::commands::save::submit::record_stored_save;
+use crate::commands::observe::{load_constraints, observe_files, observe_keys};
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::merge::sides::FileSides;
 use crate::plan::merge::{MergeOptions, MergePlan, PickPolicy};
 use crate::plan::restore::create_unsynced_error;
-use crate::plan::{Write, WriteSource};
+use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::rights::Rights;
@@ -176,7 +176,7 @@ pub async fn merge_branch(
             depot.prefix.as_str()
         )));
     }
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::Modify).await?;
     check_history(workspace, depot).await?;
     restart_merge(workspace, depot, &source, is_dry_run).await?;
     let constraints = load_constraints(workspace)?;
@@ -230,6 +230,13 @@ pub async fn merge_branch(
     check_obstacles(depot, own_position.number, &planned).await?;
     let MergePlan { mut plan, added_paths, conflicts, .. } = planned;
     merge.conflicts = conflicts;
+    // A change of case is no write of the plan, but an abort reverts its files too.
+    let respelled = plan.respelled_paths.iter().map(|path| fold_path(path)).collect();
+    let respelled = workspace.state.list_files(&respelled, |summary| summary.is_tracked)?;
+    let respelled = observe_files(workspace, respelled)?;
+    if let Some(working) = respelled.iter().find(|working| working.has_unsaved_work()) {
+        return Err(working.create_unsaved_error());
+    }
     let edit = if is_dry_run {
         let lock_keys = constraints.admit_plan(&plan)?.needed.into_keys().collect();
         check_unlocked(workspace, depot, lock_keys, &user).await?;
@@ -249,9 +256,7 @@ pub async fn merge_branch(
                 MergedPath { path: target.path.clone(), value: *value, is_reverted: false },
             )
         }));
-        // A change of case is no write of the plan.
-        let respelled = plan.respelled_paths.iter().map(|path| fold_path(path)).collect();
-        for (key, file) in workspace.state.list_files(&respelled, |summary| summary.is_tracked)? {
+        for WorkingFile { key, file, .. } in respelled {
             let value = file.get_base_value();
             merge.files.entry(key).or_insert(MergedPath {
                 path: file.path,

@@ -4,13 +4,13 @@ use deltastore_client::{Error, Result, describe_causes};
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::permissions::update_permissions;
+use crate::commands::gate::{Command, admit_command, check_command};
 use crate::commands::held_locks::{acquire_locks, fetch_locks, recover_locks, settle_locks};
 use crate::commands::lock::{check_matched, find_renamed_files, list_unsaved_keys, lock_files};
 use crate::commands::observe::{
     expand_selection, find_unsaved_renames, list_working_files, load_constraints, observe_path,
 };
 use crate::commands::patterns::fetch_initial_patterns;
-use crate::commands::save::submit::record_stored_save;
 use crate::names::is_marker;
 use crate::plan::WorkingFile;
 use crate::plan::constraints::PathsByKey;
@@ -65,10 +65,11 @@ pub fn set_marks(
         false => workspace.state.list_marked_files(selection)?,
     };
     files.retain(|(key, file)| (is_open || file.is_open) && !is_marker(key));
+    let mut update = Update::default();
     if is_open {
         make_writable(workspace, files.iter().map(|(key, _)| key))?;
+        workspace.state.record_reopened_keys(&mut update, files.iter().map(|(key, _)| key))?;
     }
-    let mut update = Update::default();
     for (key, file) in &mut files {
         file.is_open = is_open;
         update.put_file(key, file);
@@ -81,6 +82,7 @@ pub fn set_marks(
 /// Marks the files at or below `paths` as open in an editor, and returns them. `sync` changes
 /// neither the content nor the parent of an open file.
 pub fn mark_files(workspace: &mut Workspace, paths: &[String]) -> Result<Vec<String>> {
+    check_command(workspace, Command::Mark)?;
     set_marks(workspace, &Selection::new(paths), true)
 }
 
@@ -139,7 +141,7 @@ pub async fn open_paths(
     depot: &Depot<'_>,
     paths: &[String],
 ) -> Result<LockReport> {
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::Mark).await?;
     recover_locks(workspace, depot).await?;
     match limit_wait(fetch_initial_patterns(workspace, depot)).await {
         Err(error) if error.is_transient() => {}
@@ -200,7 +202,7 @@ pub async fn close_paths(
     depot: Option<&Depot<'_>>,
     paths: &[String],
 ) -> Result<LockReport> {
-    record_stored_save(workspace, depot).await?;
+    admit_command(workspace, depot, Command::Mark).await?;
     let selection = expand_selection(workspace, &Selection::new(paths))?;
     check_matched(workspace, &selection, workspace.state.get_locks()?.held.keys())?;
     let unsaved = list_unsaved_keys(workspace, &selection)?;

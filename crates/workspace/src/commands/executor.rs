@@ -21,6 +21,7 @@ use deltastore_client::Result;
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::batches::{drop_batch, map_batch};
+use crate::commands::branch_merge::pending::end_reverted_merge;
 use crate::commands::executor::aliases::{record_aliases, rename_aliases};
 use crate::commands::executor::ignore_files::{prune_ignore_files, retain_ignore_files};
 use crate::commands::executor::permissions::update_moved_permissions;
@@ -29,6 +30,7 @@ use crate::commands::executor::replacements::{
     finish_replacements, keep_saved_versions, record_replacements,
 };
 use crate::commands::executor::writer::{WriteResult, get_download_directory, perform_writes};
+use crate::commands::gate::admit_changes;
 use crate::commands::held_locks::{lock_for_edit, release_keys};
 use crate::commands::lost_versions::retained_files::{retain_lost_contents, settle_retained_files};
 use crate::commands::observe::load_constraints;
@@ -158,6 +160,8 @@ pub async fn apply_plan(
     depot: Option<&Depot<'_>>,
     mut plan: Plan,
 ) -> Result<(Applied, Update)> {
+    let targets = plan.writes.iter().map(|write| (&*write.key, write.target.get_base_id()));
+    admit_changes(workspace, depot, targets).await?;
     pair_renames(&mut plan, true);
     let mut applied = Applied::default();
     if let Some(depot) = depot {
@@ -194,6 +198,7 @@ pub async fn apply_plan(
     update_moved_permissions(workspace, plan.writes.iter().map(|write| &*write.key), &renames)?;
     let mut update = Update::default();
     finish_writes(workspace, &mut update, &absent_keys, &mut applied)?;
+    end_reverted_merge(workspace)?;
     drop_batch(plan.writes);
     Ok((applied, update))
 }

@@ -404,9 +404,10 @@ pub async fn send_releases(
             true => depot.find_kept_locks(part).await?,
             false => BTreeMap::new(),
         };
-        for (key, _) in
-            part.iter().filter(|(key, grant)| !grant.is_shared && !kept.contains_key(key))
-        {
+        // A later grant may have replaced the released one.
+        let locks = workspace.state.get_locks()?;
+        let has_ended = |key: &String| !kept.contains_key(key) && !locks.holds_exclusive(key);
+        for (key, _) in part.iter().filter(|(key, grant)| !grant.is_shared && has_ended(key)) {
             notices.released.push(workspace.state.find_file(key, key)?.path);
         }
         notices.released.dedup();
@@ -486,8 +487,8 @@ async fn forget_ended_locks(
     workspace.state.commit_locks(|locks| keys.iter().for_each(|key| _ = locks.held.remove(key)))?;
     notices.warnings.extend(keys.iter().map(|key| {
         format!(
-            "your lock on path={key:?} no longer exists, as after a restore from a backup or \
-             `unlock --force`; run `deltastore edit` or `deltastore lock` again"
+            "your lock on path={key:?} no longer exists, as after a restore from a backup, \
+             `unlock --force`, or an abandoned save that was stored; run `deltastore edit` or `deltastore lock` again"
         )
     }));
     update_permissions(workspace, keys.iter().map(String::as_str))

@@ -8,12 +8,12 @@ use futures::TryStreamExt;
 
 use crate::commands::edit::set_marks;
 use crate::commands::executor::permissions::update_permissions;
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::{
     acquire_locks, adopt_locks, describe_kept_lock, fetch_locks, list_outdated_paths,
     read_granted_heads, recover_locks, send_releases, settle_locks, settle_pending_lock,
 };
 use crate::commands::observe::{expand_selection, find_unmatched_paths, observe_keys};
-use crate::commands::save::submit::record_stored_save;
 use crate::commands::status::collect_status;
 use crate::commands::sync::update_files;
 use crate::names::is_marker;
@@ -39,7 +39,7 @@ pub async fn lock_paths(
     depot: &Depot<'_>,
     paths: &[String],
 ) -> Result<LockReport> {
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::Mark).await?;
     recover_locks(workspace, depot).await?;
     let selection = Selection::new(paths);
     let tracked = workspace.state.list_files(&selection, |summary| summary.is_tracked)?;
@@ -116,6 +116,8 @@ async fn advance_to_grant(
     report: &mut LockReport,
 ) -> Result<()> {
     let granted = read_granted_heads(depot, files, number).await?;
+    // The site may have received the pending save only now.
+    admit_command(workspace, Some(depot), Command::Sync).await?;
     let get_heads = |key: &str| granted.get(key).map_or(&[][..], Vec::as_slice);
     let deleted =
         files.keys().filter(|key| !get_heads(key).is_empty() && !has_content(get_heads(key)));
@@ -228,9 +230,9 @@ pub async fn unlock_paths(
     paths: &[String],
     is_forced: bool,
 ) -> Result<LockReport> {
+    admit_command(workspace, Some(depot), Command::Mark).await?;
     let (selection, user) =
         (expand_selection(workspace, &Selection::new(paths))?, depot.fetch_rights().await?.user);
-    record_stored_save(workspace, Some(depot)).await?;
     recover_locks(workspace, depot).await?;
     let pending = workspace.state.get_setting(setting::PENDING_LOCK)?;
     let requested = pending.map(|pending| pending.paths).unwrap_or_default();

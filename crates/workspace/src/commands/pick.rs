@@ -10,6 +10,7 @@ use deltastore_model::{
     ContentHash, GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE, GIT_PREFIX_ATTRIBUTE, VersionId,
 };
 
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{MergeOutcome, merge_into_workspace};
 use crate::commands::observe::{load_constraints, observe_keys};
@@ -18,7 +19,6 @@ use crate::commands::pick::matching::{
     Location, assign_working_files, locate_branch_file, locate_own_file,
 };
 use crate::commands::resolve::merge::merge_heads;
-use crate::commands::save::submit::record_stored_save;
 use crate::plan::WorkingFile;
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::history::collect_ancestors;
@@ -166,7 +166,7 @@ pub async fn undo_change(
     change: ChangeSelector,
     policy: PickPolicy,
 ) -> Result<PickReport> {
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::Modify).await?;
     check_history(workspace, depot).await?;
     let depot_prefix = workspace.get_prefix().split_inclusive('/').next().unwrap_or_default();
     let (whole, (change, edits)) = futures::try_join!(
@@ -199,7 +199,7 @@ pub async fn pick_change(
     policy: PickPolicy,
     is_forced: bool,
 ) -> Result<PickReport> {
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::Modify).await?;
     check_history(workspace, depot).await?;
     let (source, constraints) =
         (Depot::new(depot.cluster, Prefix::parse(source)?), load_constraints(workspace)?);

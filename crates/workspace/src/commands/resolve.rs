@@ -6,6 +6,7 @@ pub(crate) mod conflicts;
 pub(crate) mod merge;
 mod rename_over;
 pub(crate) mod renames;
+mod repetition;
 mod replaced_head;
 
 use std::collections::BTreeSet;
@@ -15,6 +16,8 @@ use deltastore_model::{Origin, VersionId, fold_path};
 
 pub use self::merge::{MergeInputs, MergeTool};
 use crate::commands::executor::execute_plan;
+use crate::commands::gate::pending_save::{SaveAttempt, settle_pending_save};
+use crate::commands::gate::{Command, admit_command, refuse_partial_merge};
 use crate::commands::held_locks::check_unlocked;
 use crate::commands::observe::{
     find_unsaved_renames, load_constraints, observe_keys, observe_path,
@@ -28,10 +31,10 @@ use crate::commands::resolve::conflicts::show_conflicts;
 use crate::commands::resolve::merge::{find_unsaved_merge, merge_files};
 use crate::commands::resolve::rename_over::rename_over;
 use crate::commands::resolve::renames::plan_kept_renames;
+use crate::commands::resolve::repetition::{check_earlier_result, matches_choice};
 use crate::commands::resolve::replaced_head::{record_replaced_head, restore_replaced_head};
 use crate::commands::save::finish_save;
-use crate::commands::save::submit::{settle_pending_save, submit_change};
-use crate::commands::status::collect_status;
+use crate::commands::save::submit::submit_change;
 use crate::plan::ancestry::{Ancestry, find_other_source};
 use crate::plan::collision::{find_collisions, list_opposing_keys};
 use crate::plan::constraints::{check_included, check_unpinned};
@@ -76,6 +79,7 @@ pub async fn resolve_file(
     path: &str,
     options: &ResolveOptions<'_>,
 ) -> Result<SaveReport> {
+    admit_command(workspace, Some(depot), Command::ResolveHeads).await?;
     let mut report = SaveReport::default();
     let mut result = resolve_path(workspace, depot, &fold_path(path), options, &mut report).await;
     if let (Ok(()), Some(destination)) = (&result, &options.destination) {
@@ -95,15 +99,17 @@ async fn resolve_path(
     check_message(&options.message)?;
     let (selection, destination) =
         (Selection::from_iter([key.into()]), options.destination.as_deref().map(fold_path));
-    settle_pending_save(
-        workspace,
-        depot,
-        &selection.add_keys(destination.clone()),
-        (&options.message, options.is_forced),
-        report,
-    )
-    .await?;
-    if report.files.iter().any(|saved| selection.contains(&fold_path(&saved.path))) {
+    let attempt = SaveAttempt {
+        selection: &selection.add_keys(destination.clone()),
+        message: &options.message,
+        is_forced: options.is_forced,
+        keeps_open: false,
+        matches_options: &|save| matches_choice(save, options),
+    };
+    if settle_pending_save(workspace, depot, attempt, report).await?
+        && (options.take.is_some() || destination.is_some())
+    {
+        // A choice is for one conflict, and the repeated save has made it.
         return Ok(());
     }
     let marked = workspace.state.list_marked_files(&selection)?;
@@ -122,8 +128,11 @@ async fn resolve_path(
     let has_several_names = !entries.is_empty();
     entries.retain(|entry| !is_choice && !shown.contains_key(&fold_path(&entry.path)));
     if shown.is_empty() && entries.is_empty() {
-        report.conflicts = show_conflicts(workspace, depot, key).await?;
-        if report.conflicts.is_empty() && !is_resolved(workspace, depot, key, options).await? {
+        let conflicts = show_conflicts(workspace, depot, key).await?;
+        let is_unconflicted = conflicts.is_empty();
+        report.conflicts.retain(|conflict| !selection.contains(&conflict.get_key()));
+        report.conflicts.extend(conflicts);
+        if is_unconflicted && !check_earlier_result(workspace, depot, key, options, report).await? {
             return Err(match has_several_names {
                 true => Error::NeedsDecision(format!(
                     "path={key:?} was renamed to several paths, and all its heads are deletions; \
@@ -143,6 +152,7 @@ async fn resolve_path(
     let rights = depot.fetch_rights().await?;
     report.failures.extend(keys.iter().filter_map(|key| rights.find_write_failure(key, key)));
     check_reported(workspace, &shown, report)?;
+    refuse_partial_merge(workspace, &keys, report)?;
     if report.is_refused() {
         return Ok(());
     }
@@ -193,7 +203,9 @@ async fn resolve_path(
     }
     entries.extend(plan_resolved_files(workspace, &keys, &colliding, &merged, options)?);
     if entries.is_empty() {
-        if options.take.is_some() || is_resolved(workspace, depot, key, options).await? {
+        if options.take.is_some()
+            || check_earlier_result(workspace, depot, key, options, report).await?
+        {
             return Ok(());
         }
         return Err(Error::Workspace(format!(
@@ -419,24 +431,6 @@ async fn update_superseded_files(
         }
     }
     Ok(())
-}
-
-/// Returns whether an earlier run of this command has saved the working files at or below `key`.
-async fn is_resolved(
-    workspace: &mut Workspace,
-    depot: &Depot<'_>,
-    key: &str,
-    options: &ResolveOptions<'_>,
-) -> Result<bool> {
-    let selection = Selection::from_iter([key.into()]);
-    for (key, heads) in depot.list_heads(key).await? {
-        let base = workspace.state.find_file(&key, "")?.base;
-        let is_result = |head: &Head| Some(head.base) == base && *head.message == *options.message;
-        if selection.contains(&key) && heads.iter().any(is_result) {
-            return Ok(collect_status(workspace, &selection)?.files.is_empty());
-        }
-    }
-    Ok(false)
 }
 
 /// Gives the working file `key` the value of `head`, and removes the files `opposing`. A `spelling`

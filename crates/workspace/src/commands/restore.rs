@@ -11,6 +11,7 @@ use deltastore_model::{VersionId, fold_path};
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::permissions::update_permissions;
 use crate::commands::executor::{Applied, execute_plan};
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::settle_locks;
 use crate::commands::merge::{execute_merge, plan_merge};
 use crate::commands::observe::{
@@ -20,7 +21,6 @@ use crate::commands::observe::{
 use crate::commands::pick::identity::find_moved_files;
 use crate::commands::restore::returned_files::add_returned_values;
 use crate::commands::restore::spellings::{fetch_parent_paths, list_former_spellings};
-use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::target::{SyncTarget, Target, TargetRequest, fetch_target};
 use crate::commands::sync::update_files;
 use crate::commands::transfer::respell_paths;
@@ -52,7 +52,7 @@ pub async fn revert_files(
     depot: &Depot<'_>,
     named: &Selection,
 ) -> Result<SyncReport> {
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::Discard(named)).await?;
     record_local_spellings(workspace, named)?;
     let mut renames = list_moved_files(&workspace.prefix, &workspace.state)?;
     let (selection, held) =
@@ -158,7 +158,9 @@ pub async fn restore_file(
     id_prefix: &str,
     is_forced: bool,
 ) -> Result<EditReport> {
-    record_stored_save(workspace, Some(depot)).await?;
+    let selection = &Selection::new(&[path]);
+    admit_command(workspace, Some(depot), Command::create_modification(selection, is_forced))
+        .await?;
     let version =
         depot.cluster.resolve_version(&workspace.prefix.get_server_path(path)?, id_prefix).await?;
     let id = version.id;
@@ -173,16 +175,7 @@ pub async fn restore_file(
     let files = vec![(observe_path(workspace, path)?, Some(saved))];
     let key = fold_path(path);
     let heads = [(key.clone(), depot.fetch_heads(&key).await?)].into();
-    restore_values(
-        workspace,
-        depot,
-        &Selection::new(&[path]),
-        files,
-        &heads,
-        BTreeSet::new(),
-        is_forced,
-    )
-    .await
+    restore_values(workspace, depot, selection, files, &heads, BTreeSet::new(), is_forced).await
 }
 
 /// Fails if one of `heads` would survive the restore of `files`: its working file keeps the value of its
@@ -334,7 +327,8 @@ pub async fn restore_tree(
     target: (&SyncTarget, ConflictPolicy),
     is_forced: bool,
 ) -> Result<EditReport> {
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::create_modification(selection, is_forced))
+        .await?;
     let (mut values, covered) = fetch_values(workspace, depot, selection, target).await?;
     let mut states =
         BTreeMap::from_iter(workspace.state.list_files(&covered, |summary| summary.is_tracked)?);

@@ -27,6 +27,8 @@ use crate::commands::branch_merge::pending::{check_pending_merge, create_placeho
 use crate::commands::edit::set_marks;
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::executor::permissions::update_permissions;
+use crate::commands::gate::pending_save::{SaveAttempt, settle_pending_save};
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::{
     LockListing, acquire_locks, adopt_locks, check_unlocked, confirm_sent_releases, prefetch_locks,
     recover_locks, settle_listed_locks,
@@ -50,7 +52,7 @@ use crate::commands::save::resumption::{
     report_saved_collisions,
 };
 use crate::commands::save::stale::LoadedVersions;
-use crate::commands::save::submit::{settle_pending_save, submit_change};
+use crate::commands::save::submit::submit_change;
 use crate::commands::save::writers::exclude_open_files;
 use crate::commands::sync::verify::forget_lost_versions;
 use crate::names::LOCKABLE_FILE;
@@ -156,6 +158,7 @@ pub async fn save_files(
     selection: &Selection,
     options: &SaveOptions,
 ) -> Result<SaveReport> {
+    admit_command(workspace, Some(depot), Command::Save).await?;
     let (mut report, selection) = (SaveReport::default(), expand_selection(workspace, selection)?);
     let (listing, result) =
         match save_selection(workspace, depot, &selection, options, &mut report).await {
@@ -212,8 +215,11 @@ async fn save_selection(
 ) -> Result<Option<LockListing>> {
     check_message(&options.message)?;
     recover_locks(workspace, depot).await?;
-    settle_pending_save(workspace, depot, selection, (&options.message, options.is_forced), report)
-        .await?;
+    let SaveOptions { ref message, is_forced, keeps_open, .. } = *options;
+    let attempt =
+        SaveAttempt { selection, message, is_forced, keeps_open, matches_options: &|_| true };
+    let is_repeated = settle_pending_save(workspace, depot, attempt, report).await?;
+    let earlier_file_count = if is_repeated { 0 } else { report.files.len() };
     let (mut rights, mut has_marked_contents) = (None, false);
     loop {
         let unsaved =
@@ -250,7 +256,7 @@ async fn save_selection(
         confirm_sent_releases(workspace, &probe.own_locks, report)?;
         let Err(error) = result else {
             if !options.keeps_open && !report.is_refused() {
-                close_saved_files(workspace, selection, report)?;
+                close_saved_files(workspace, selection, report, earlier_file_count)?;
             }
             let warnings = &mut report.locks.warnings;
             let has_lost_versions = match is_unmodified {
@@ -283,17 +289,20 @@ async fn save_selection(
     }
 }
 
-/// Ends the marks and locks of the files that a save has stored, or that it names.
+/// Ends the marks and locks of the files that a save has stored, or that it names. The first
+/// `earlier_file_count` files of `report` are those of another save.
 fn close_saved_files(
     workspace: &mut Workspace,
     selection: &Selection,
     report: &SaveReport,
+    earlier_file_count: usize,
 ) -> Result<()> {
     let mut keys = Vec::from_iter(workspace.state.get_locks()?.held.into_keys());
     if keys.is_empty() {
         return Ok(());
     }
-    let saved: HashSet<_> = report.files.iter().map(|file| fold_path(&file.path)).collect();
+    let saved: HashSet<_> =
+        report.files[earlier_file_count..].iter().map(|file| fold_path(&file.path)).collect();
     let skipped = Selection::from_iter(report.skipped.iter().map(|path| fold_path(path)));
     keys.retain(|key| saved.contains(key) || (selection.names_path(key) && !skipped.contains(key)));
     set_marks(workspace, &keys.iter().cloned().collect(), false)?;

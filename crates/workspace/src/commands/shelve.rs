@@ -8,9 +8,10 @@ use std::collections::HashSet;
 use deltastore_client::{CommitOptions, Error, Result, SaveRequest, SavedVersion};
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
 
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::observe::expand_selection;
 use crate::commands::save::bases::submit_with_bases;
-use crate::commands::save::submit::{create_save_entries, record_stored_save, sum_upload_bytes};
+use crate::commands::save::submit::{create_save_entries, sum_upload_bytes};
 use crate::commands::save::{SaveOptions, link_unsaved_files, select_unsaved_files};
 use crate::plan::save::{check_message, plan_changes};
 use crate::remote::depot::Depot;
@@ -60,7 +61,7 @@ pub async fn shelve_files(
 ) -> Result<SaveReport> {
     check_message(&options.message)?;
     depot.cluster.keep_signatures();
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::Export).await?;
     let (mut report, selection) = (SaveReport::default(), &expand_selection(workspace, selection)?);
     let rights = &mut Some(depot.fetch_rights().await?);
     let mut unsaved =

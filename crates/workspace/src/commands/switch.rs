@@ -15,12 +15,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::batches::drop_batch;
 use crate::commands::executor::execute_plan;
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::settle_locks;
 use crate::commands::lost_versions::check_history;
 use crate::commands::lost_versions::retained_files::settle_retained_files;
 use crate::commands::merge::check_replaced_files;
 use crate::commands::observe::{find_unsaved_files, observe_files};
-use crate::commands::save::submit::record_stored_save;
 use crate::commands::sync::sync_files;
 use crate::paths::list_directories;
 use crate::plan::{Plan, WorkingFile, WriteSource};
@@ -102,16 +102,11 @@ fn create_refusal(cause: String) -> Error {
 
 /// Fails if something in the state is only meaningful in the present branch.
 async fn check_settled(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<()> {
-    record_stored_save(workspace, Some(depot)).await?;
     check_history(workspace, depot).await?;
     settle_locks(workspace, depot, &mut Default::default()).await;
     settle_retained_files(workspace, depot, &mut Vec::new()).await?;
     let state = &workspace.state;
-    let cause = if state.has_setting(setting::PENDING_SAVE) {
-        "the outcome of a save is unknown; run it again".into()
-    } else if state.has_setting(setting::PENDING_MERGE) {
-        "a merge is unsaved; save it, or run `deltastore merge --abort`".into()
-    } else if let Some(key) = state.get_locks()?.held.into_keys().next() {
+    let cause = if let Some(key) = state.get_locks()?.held.into_keys().next() {
         format!(
             "path={key:?} is locked or open; run `deltastore edit --close` or `deltastore unlock`"
         )
@@ -166,10 +161,17 @@ fn plan_writes(
         let file = listing.find_index(&working.key).map(|index| &listing.files[index]);
         let (base, value) = (file.and_then(|file| file.base), file.and_then(BranchFile::get_value));
         let is_unsaved = unsaved.contains_key(&working.key) || working.has_unsaved_work();
+        // The interrupted switch may have replaced the ignore file that hid it.
+        if is_resumed && !working.file.is_tracked() && value.is_none() {
+            continue;
+        }
+        // Only the scan finds a change of case by another program.
+        let scanned = unsaved.get(&working.key).map_or(&working.file, |scanned| &scanned.file);
+        let is_renamed = scanned.source.is_some() && file.is_some_and(|f| f.path != scanned.path);
         // No other command can run after an interruption, so an edited file is moved away instead.
         if is_unsaved
             && !(is_resumed && working.local.is_none())
-            && (working.get_value() != value || value.is_none())
+            && (working.get_value() != value || value.is_none() || is_renamed)
         {
             let remedy = if is_resumed {
                 "move it out of the workspace"
@@ -236,6 +238,7 @@ pub async fn switch_branch(
     if !is_resumed && fold_path(prefix.as_str()) == fold_path(depot.prefix.as_str()) {
         return sync_files(workspace, depot, &all, &Default::default()).await;
     }
+    admit_command(workspace, Some(depot), Command::Switch).await?;
     let included = workspace.state.get_included()?;
     let settle = async { if is_resumed { Ok(()) } else { check_settled(workspace, depot).await } };
     let (tree, rights, ()) = futures::try_join!(

@@ -16,14 +16,16 @@ use deltastore_client::{Error, Result};
 use crate::batches::drop_batch;
 use crate::commands::executor::apply_plan;
 use crate::commands::file_ids::fetch_missing_file_ids;
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::{prefetch_locks, recover_locks, settle_listed_locks};
 use crate::commands::lost_versions::retained_files::settle_retained_files;
 use crate::commands::observe::find_unsaved_renames;
 use crate::commands::patterns::{record_pinned_ignore_files, refresh_unsynced_patterns};
 use crate::commands::resolve::conflicts::{find_moves, record_shown_files};
 use crate::commands::resolve::renames::{check_deletions, record_deletions, report_renames};
-use crate::commands::save::submit::record_stored_save;
-use crate::commands::sync::includes::{check_includes, explain_unmatched_paths};
+use crate::commands::sync::includes::{
+    check_includes, check_omitted_work, explain_unmatched_paths,
+};
 use crate::commands::sync::leftovers::{
     discard_changes, discard_late_writes, protect_ignored_files, report_blocked_files,
     report_local_changes,
@@ -86,6 +88,8 @@ pub async fn sync_files(
     selection: &Selection,
     options: &SyncOptions,
 ) -> Result<SyncReport> {
+    let command = if options.is_exact { Command::Discard(selection) } else { Command::Sync };
+    admit_command(workspace, Some(depot), command).await?;
     recover_locks(workspace, depot).await?;
     let listing = prefetch_locks(depot, workspace.state.get_locks()?);
     let (listing, report) =
@@ -103,7 +107,7 @@ pub async fn sync_files(
     Ok(report)
 }
 
-/// Like `sync_files`, without checking this workspace's locks.
+/// Like `sync_files`, within an admitted command, and without checking this workspace's locks.
 pub async fn update_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -114,15 +118,8 @@ pub async fn update_files(
         let message = "--include applies to the whole workspace; give no PATH with it";
         return Err(Error::InvalidOptions(message.into()));
     }
-    record_stored_save(workspace, Some(depot)).await?;
-    if let Some(included) = options.included.as_ref().filter(|_| !options.is_exact)
-        && let Some((old, new)) = find_unsaved_renames(workspace)?
-            .into_iter()
-            .find(|(old, new)| !(included.contains(old) && included.contains(new)))
-    {
-        return Err(Error::Workspace(format!(
-            "--include omits the unsaved rename of path={old:?} to {new:?}; save or revert that first"
-        )));
+    if let Some(included) = options.included.as_ref().filter(|_| !options.is_exact) {
+        check_omitted_work(workspace, included)?;
     }
     let included = &options.included.clone().map_or_else(|| workspace.state.get_included(), Ok)?;
     let request =

@@ -3,6 +3,7 @@
 use deltastore_client::{Error, Result};
 use deltastore_model::api::{TagRequest, VersionReference};
 
+use crate::commands::gate::{Command, admit_command, check_command};
 use crate::commands::sync::listing::ListingReader;
 use crate::commands::sync::target::{Scope, open_numbered_tree};
 use crate::paths::{list_directories, quote_argument};
@@ -16,6 +17,7 @@ const SMALL_DIFFERENCE_COUNT: usize = 20;
 
 /// Returns the request for a tag of the included paths, with neither a number nor files.
 pub fn create_tag_request(workspace: &Workspace) -> Result<TagRequest> {
+    check_command(workspace, Command::Export)?;
     let mut includes = Vec::new();
     for root in workspace.state.get_included()?.list_roots().filter(|root| !root.is_empty()) {
         let is_file = workspace.state.find_file(root, root)?.get_base_value().is_some();
@@ -27,10 +29,11 @@ pub fn create_tag_request(workspace: &Workspace) -> Result<TagRequest> {
 /// Returns `request` with the saved version that each working file derives from, as a difference from
 /// the tree of the last sync or from the site's last tree.
 pub async fn add_tag_files(
-    workspace: &Workspace,
+    workspace: &mut Workspace,
     depot: &Depot<'_>,
     request: TagRequest,
 ) -> Result<TagRequest> {
+    admit_command(workspace, Some(depot), Command::Export).await?;
     let known = workspace.state.get_numbering()?;
     let number = known.number.number.or(known.position.map(|position| position.number));
     let first = subtract_tree(workspace, depot, request.clone(), number).await?;

@@ -10,13 +10,13 @@ use deltastore_model::fold_path;
 
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::execute_edit;
+use crate::commands::gate::{Command, admit_changes, admit_command};
 use crate::commands::held_locks::lock_for_edit;
 use crate::commands::lost_versions::confirm_versions;
 use crate::commands::lost_versions::retained_files::plan_retention;
 use crate::commands::observe::{
     list_working_files, load_constraints, observe_files, observe_path, read_local_text,
 };
-use crate::commands::save::submit::record_stored_save;
 use crate::commands::transfer::resumption::plan_remaining_transfers;
 use crate::names::{check_portable_path, is_marker};
 use crate::paths::{join_path, list_directories, split_path};
@@ -115,6 +115,7 @@ pub async fn check_removal(
     depot: Option<&Depot<'_>>,
     paths: &[String],
 ) -> Result<()> {
+    admit_command(workspace, depot, Command::Modify).await?;
     let Some(depot) = depot else { return Ok(()) };
     confirm_versions(workspace, depot, &select_with_meta_files(workspace, paths)).await.map(drop)
 }
@@ -127,8 +128,8 @@ pub async fn remove_paths(
     paths: &[String],
     is_forced: bool,
 ) -> Result<EditReport> {
-    record_stored_save(workspace, depot).await?;
     let selection = select_with_meta_files(workspace, paths);
+    admit_command(workspace, depot, Command::create_modification(&selection, is_forced)).await?;
     let may_delete = match depot.filter(|_| !is_forced) {
         Some(depot) => confirm_versions(workspace, depot, &selection).await?,
         None => is_forced,
@@ -158,7 +159,8 @@ pub async fn respell_path(
     let (key, selection) = (fold_path(path), Selection::new(&[path]));
     let (constraints, mut changes) = (load_constraints(workspace)?, LockChanges::default());
     // It fails if `path` has no working file.
-    list_working_files(workspace, &selection)?;
+    let files = list_working_files(workspace, &selection)?;
+    admit_changes(workspace, depot, files.iter().map(|(key, f)| (&**key, f.get_base_id()))).await?;
     constraints.add_spelling_locks(&mut changes, &workspace.state, path)?;
     lock_for_edit(workspace, depot, &changes, notices).await?;
     let mut locator = Locator::new(&*workspace.files);
@@ -291,7 +293,7 @@ pub async fn move_path(
     source: &str,
     destination: &str,
 ) -> Result<EditReport> {
-    record_stored_save(workspace, depot).await?;
+    admit_command(workspace, depot, Command::Modify).await?;
     if fold_path(source) != fold_path(destination) {
         return transfer_files(workspace, depot, [source, destination], Transfer::Move).await;
     }
@@ -311,6 +313,6 @@ pub async fn copy_path(
     source: &str,
     destination: &str,
 ) -> Result<EditReport> {
-    record_stored_save(workspace, depot).await?;
+    admit_command(workspace, depot, Command::Modify).await?;
     transfer_files(workspace, depot, [source, destination], Transfer::Copy).await
 }

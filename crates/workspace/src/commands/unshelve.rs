@@ -9,12 +9,12 @@ use deltastore_client::{Error, Result, Shelf, ShelvedFile, Version};
 use deltastore_model::{Origin, fold_path};
 
 use crate::commands::executor::commit_files;
+use crate::commands::gate::{Command, admit_command};
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{MergeOutcome, apply_merge, check_affected_files, plan_merge};
 use crate::commands::observe::{expand_selection, load_constraints, observe_files, observe_keys};
 use crate::commands::pick::locate_files;
 use crate::commands::restore::revert_files;
-use crate::commands::save::submit::record_stored_save;
 use crate::plan::merge::sides::{FileSides, SavedFile, pair_files};
 use crate::plan::merge::{MergeOptions, PickPolicy};
 use crate::plan::{Plan, WorkingFile};
@@ -218,7 +218,7 @@ pub async fn unshelve_files(
         let name = &shelf.summary.name;
         return Err(Error::Workspace(format!("path={path:?} matches no file of shelf={name:?}")));
     }
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::Modify).await?;
     check_history(workspace, depot).await?;
     merge_shelf(workspace, depot, (shelf, &files), selection, options).await
 }
@@ -231,6 +231,7 @@ pub async fn add_shelf_to_sync(
     selection: &Selection,
     report: &mut SyncReport,
 ) -> Result<()> {
+    admit_command(workspace, Some(depot), Command::Modify).await?;
     let included = workspace.state.get_included()?;
     let mut files = Vec::from_iter(&shelf.files);
     files.retain(|file| included.contains(&workspace.prefix.get_key(&file.version.path)));

@@ -2,15 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltastore_client::{SaveEntry, SaveRequest, Version, VersionReference};
+use deltastore_client::{Result, SaveEntry, SaveRequest, Version, VersionReference};
 use deltastore_model::api::MergeRequest;
 use deltastore_model::limits::PARENT_COUNT_MAX;
-use deltastore_model::{ChangeId, LockRequestId, OperationMark, Origin, VersionId};
+use deltastore_model::{ChangeId, LockRequestId, OperationMark, Origin, VersionId, fold_path};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::transfer::Transfer;
+use crate::selection::Selection;
 use crate::state::file::{Base, FileState, FileValue, Head};
 use crate::state::locks::HeldLocks;
+use crate::state::pending_merge::PendingMerge;
+use crate::state::{State, Update, setting};
 use crate::working_copy::LocalFile;
 
 /// The keys that a save has yet to check for the conflicts which no single file's heads show.
@@ -118,6 +121,19 @@ impl PendingSave {
         Self { idempotency_key, message: message.into(), keeps_open, entries, ..Self::default() }
     }
 
+    pub fn list_keys(&self) -> impl Iterator<Item = String> {
+        self.entries.iter().map(|entry| fold_path(&entry.path))
+    }
+
+    pub fn intersects(&self, selection: &Selection) -> bool {
+        self.list_keys().any(|key| selection.contains(&key))
+    }
+
+    pub fn records_merge(&self, PendingMerge { request, .. }: &PendingMerge) -> bool {
+        let own = self.merge.as_ref();
+        own.is_some_and(|own| (&own.source, own.number) == (&request.source, request.number))
+    }
+
     /// Returns the keys of the `locks` that this save ends if it arrives.
     pub fn list_ending_locks(&self, locks: &HeldLocks) -> BTreeSet<String> {
         let grants = self.grants.iter().flatten();
@@ -128,6 +144,34 @@ impl PendingSave {
     pub fn create_request(&self, entries: Vec<SaveEntry>) -> SaveRequest {
         let (idempotency_key, message) = (self.idempotency_key.clone(), self.message.clone());
         SaveRequest { idempotency_key, message, author: None, time: None, entries }
+    }
+}
+
+impl Update {
+    pub fn remove_pending_save(&mut self) {
+        self.remove_setting(setting::PENDING_SAVE);
+        self.remove_setting(setting::REOPENED_KEYS);
+    }
+}
+
+impl State {
+    pub fn discard_pending_save(&mut self) -> Result<()> {
+        let mut update = Update::default();
+        update.remove_pending_save();
+        self.commit_update(update)
+    }
+
+    /// Adds to `update` that the marks of `keys` are newer than the pending save.
+    pub fn record_reopened_keys<'a>(
+        &self,
+        update: &mut Update,
+        keys: impl Iterator<Item = &'a String>,
+    ) -> Result<()> {
+        let Some(save) = self.get_setting(setting::PENDING_SAVE)? else { return Ok(()) };
+        let saved_keys = BTreeSet::from_iter(save.list_keys());
+        self.change_setting(update, setting::REOPENED_KEYS, |reopened| {
+            reopened.extend(keys.filter(|key| saved_keys.contains(*key)).cloned())
+        })
     }
 }
 

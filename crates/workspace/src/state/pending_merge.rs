@@ -36,7 +36,7 @@ pub struct PendingMerge {
     pub request: MergeRequest,
     /// False from before the first write until after the last, and during an abort.
     pub is_written: bool,
-    /// Whether `resolve` has decided something, which merging again would undo.
+    /// Whether `resolve` has decided something or `mv` has moved a file, which merging again would undo.
     pub has_decisions: bool,
     /// By key.
     pub files: BTreeMap<String, MergedPath>,
@@ -44,11 +44,22 @@ pub struct PendingMerge {
 }
 
 impl State {
-    /// Adds to `update` what the `writes` of another command mean for the pending merge. It ends once
-    /// all of its files are reverted.
+    /// Adds to `update` what the `writes` of another command mean for the pending merge.
     pub fn record_merge_reversals(&self, update: &mut Update, writes: &[Write]) -> Result<()> {
         let Some(mut merge) = self.get_setting(setting::PENDING_MERGE)? else { return Ok(()) };
         let mut is_changed = false;
+        // A renamed file stays in the merge, so that its reversal is noticed.
+        let mut moved = Vec::new();
+        for Write { key, target, value, renamed_from, .. } in writes {
+            if let Some(old) = renamed_from.map(|index| &writes[index])
+                && old.target.is_removed
+                && merge.files.get(&old.key).is_some_and(|file| !file.is_reverted)
+            {
+                let is_reverted = merge.files.get(key).is_some_and(|file| file.is_reverted);
+                let path = target.path.clone();
+                moved.push((key.clone(), MergedPath { path, value: *value, is_reverted }));
+            }
+        }
         for Write { key, target, value, source, .. } in writes {
             let Some(file) = merge.files.get_mut(key) else { continue };
             if target.is_removed && value.is_none() {
@@ -59,9 +70,9 @@ impl State {
             }
             is_changed = true;
         }
-        if merge.is_written && is_changed && merge.files.values().all(|file| file.is_reverted) {
-            update.remove_setting(setting::PENDING_MERGE);
-        } else if is_changed {
+        merge.has_decisions |= !moved.is_empty();
+        merge.files.extend(moved);
+        if is_changed {
             update.put_setting(setting::PENDING_MERGE, &merge);
         }
         Ok(())

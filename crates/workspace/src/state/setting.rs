@@ -95,6 +95,8 @@ pub const PENDING_CHECKS: Setting<PendingChecks> = Setting::new("\0pending_check
 pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
 pub const PENDING_MERGE: Setting<PendingMerge> = Setting::new("\0pending_merge");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
+/// The files of `PENDING_SAVE` that `edit` has marked since. Its record keeps their marks.
+pub const REOPENED_KEYS: Setting<BTreeSet<String>> = Setting::new("\0reopened_keys");
 /// The prefix of a `switch` that may have given files versions of that branch.
 pub const PENDING_SWITCH: Setting<String> = Setting::new("\0pending_switch");
 pub const PENDING_TRANSFER: Setting<PendingTransfer> = Setting::new("\0pending_transfer");

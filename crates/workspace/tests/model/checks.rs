@@ -112,7 +112,10 @@ impl Model {
         if self.uses_other_programs {
             self.check_heads();
         }
-        for path in status.locked.iter().filter(|_| status.pending_save.is_none()) {
+        // An abandoned save ends the locks that could not be renewed.
+        let may_lack_locks =
+            status.pending_save.is_some() || store.refused_users.contains(user.name);
+        for path in status.locked.iter().filter(|_| !may_lack_locks) {
             assert!(self.holds_lock(user, path), "the lock of {path} has ended");
         }
         for (path, heads) in
@@ -294,6 +297,7 @@ impl Model {
     pub async fn check_convergence(&mut self) {
         self.has_faults = false;
         self.store.borrow_mut().late_save = None;
+        self.store.borrow_mut().end_faults();
         let users = self.users[..2].to_vec();
         let mut stable_count = 0;
         for user in users.iter().cycle().take(20) {

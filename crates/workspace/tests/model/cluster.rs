@@ -1,19 +1,19 @@
-//! One depot in memory, in which every change gets its number at once.
+//! One depot in memory. Unless it has an outage, every change gets its number at once.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use deltastore_client::*;
 use deltastore_model::api::{
-    self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, PatternsQuery,
-    PatternsReply, ReleaseRequest, TagRequest, TreeVersion,
+    self, AcquireRequest, AncestryEdgeDocument, BreakRequest, EndedLocksReply, GrantReply,
+    Identity, PatternsQuery, PatternsReply, ReleaseRequest, TagRequest, TreeVersion,
 };
 use deltastore_model::{
     Change, ChangeHeader, ChangeId, Content, ContentHash, CopySource, Entry, ErrorCode, FileId,
-    FilePath, InheritedFileIds, LockRequestId, ParentFile, VersionId, fold_path,
+    FilePath, InheritedFileIds, LockRequestId, Origin, ParentFile, VersionId, fold_path,
 };
 use deltastore_workspace::{Cluster, UploadHasher, WorkingCopy};
 use futures::StreamExt;
@@ -22,8 +22,14 @@ use jiff::Timestamp;
 
 use crate::files::MemoryFiles;
 
-type Releases = HashMap<String, LockRequestId>;
 type LateSave = Box<dyn FnOnce(&mut Store)>;
+
+/// What happens to a save whose command gets `ErrorCode::OutcomeUnknown`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum SaveFault {
+    Delay,
+    Drop,
+}
 
 #[derive(Default)]
 pub struct Store {
@@ -37,8 +43,8 @@ pub struct Store {
     /// Whether the request of a killed save still arrives, just after the next one.
     pub delays_saves: bool,
     pub late_save: Option<LateSave>,
-    /// Whether `late_hashes` also has a stored save whose command was killed. Only another program
-    /// can change its files back before a command records it.
+    /// Whether `late_hashes` is kept. Only another program can change the files of a pending save back
+    /// before a command records it.
     pub lists_unrecorded_saves: bool,
     /// Logs and listings lack this many of the last changes, as at a lagging site.
     pub lagging_change_count: usize,
@@ -50,8 +56,18 @@ pub struct Store {
     pub unnumbered_change_count: u64,
     /// How often a tree was listed in full.
     pub listing_count: Cell<usize>,
-    /// By user, the folded paths and the hashes of the last delayed save.
+    /// By user, the folded paths and the hashes of the last save.
     pub late_hashes: HashMap<String, Vec<(String, Option<ContentHash>)>>,
+    /// The last number before the present outage. Later changes are visible, but none is acknowledged.
+    pub outage_start: Option<u64>,
+    pub next_save_fault: Option<SaveFault>,
+    pub delayed_saves: Vec<LateSave>,
+    /// The users for whom an outage has refused a request for locks, such as a renewal.
+    pub refused_users: BTreeSet<String>,
+    /// Whether saves with one message may differ in their contents.
+    pub repeats_messages: bool,
+    /// The branches and the recorded merges.
+    pub edges: Vec<AncestryEdgeDocument>,
     /// By idempotency key.
     grants: HashMap<String, GrantReply>,
 }
@@ -230,12 +246,16 @@ impl Store {
         &mut self,
         user: &str,
         mut request: SaveRequest,
-        releases: &Releases,
+        options: &CommitOptions,
     ) -> Result<Vec<SavedVersion>> {
         // Messages are unique, and unlike idempotency keys they depend only on the seed.
         let ids = Vec::from_iter(request.entries.iter().map(|entry| (&entry.path, &entry.parents)));
-        let change =
-            ChangeId::from(blake3::hash(format!("{} {ids:?}", request.message).as_bytes()));
+        let mut fields = format!("{} {ids:?}", request.message);
+        if self.repeats_messages {
+            let merge = options.merge.as_ref().map(|merge| merge.number);
+            fields += &format!("{:?} {merge:?}", self.list_hashes(&request));
+        }
+        let change = ChangeId::from(blake3::hash(fields.as_bytes()));
         let mut paths =
             Vec::from_iter(request.entries.iter().map(|entry| entry.path.get_folded().to_owned()));
         paths.sort();
@@ -249,7 +269,16 @@ impl Store {
                 request.entries.drain(..).map(create_version).collect::<Result<_>>()?;
             self.assign_file_ids(&mut versions)?;
             self.changes.push(versions);
+            let releases = &options.releases;
             self.locks.retain(|lock| releases.get(lock.path.get_folded()) != Some(&lock.grant));
+            self.edges.extend(options.merge.clone().map(|merge| AncestryEdgeDocument {
+                destination: merge.destination,
+                number: self.changes.len() as u64,
+                source: merge.source,
+                source_number: merge.number,
+                destination_number: merge.destination_number,
+                ..Default::default()
+            }));
         }
         let (number, tree) =
             (self.find_number(&change.into())?, self.read_tree("", self.get_last_number()));
@@ -265,6 +294,57 @@ impl Store {
             }
         };
         Ok(self.changes[number as usize - 1].iter().map(describe_version).collect())
+    }
+
+    /// Returns the folded path and the hash of each entry of `request`.
+    fn list_hashes(&self, request: &SaveRequest) -> Vec<(String, Option<ContentHash>)> {
+        let describe_entry = |entry: &SaveEntry| {
+            let hash = match &entry.source {
+                SaveSource::Upload(upload) => upload.expected_hash,
+                SaveSource::Copy(source) => {
+                    self.find_version(&source.path, source.id).unwrap().hash
+                }
+                _ => None,
+            };
+            (entry.path.get_folded().to_owned(), hash)
+        };
+        request.entries.iter().map(describe_entry).collect()
+    }
+
+    /// Stores a branch whose files keep their ids.
+    pub fn create_branch(&mut self, [source, destination]: [&str; 2]) {
+        let source_number = self.get_last_number();
+        let copy_file = |ListedFile { path, heads }| SaveEntry {
+            path: FilePath::parse(&path.as_str().replace(source, destination)).unwrap(),
+            parents: Vec::new(),
+            attributes: Default::default(),
+            source: SaveSource::Copy(CopySource { path, id: heads[0].id }),
+            origin: Some(Origin::Merge),
+        };
+        let entries = self.list_files(source, source_number).into_iter().map(copy_file).collect();
+        let (idempotency_key, message, author, time) = Default::default();
+        let request = SaveRequest { idempotency_key, message, author, time, entries };
+        self.apply_save("admin", request, &Default::default()).unwrap();
+        self.edges.push(AncestryEdgeDocument {
+            destination: destination.into(),
+            number: source_number + 1,
+            source: source.into(),
+            source_number,
+            is_branch: true,
+            ..Default::default()
+        });
+    }
+
+    /// Fails during an outage that began before the change `number`.
+    fn check_numbered(&self, number: u64) -> Result<u64> {
+        match self.outage_start.is_some_and(|start| start < number) {
+            true => Err(ErrorCode::Unavailable.with_message("outage").into()),
+            false => Ok(number),
+        }
+    }
+
+    fn check_majority(&self) -> Result<()> {
+        self.check_numbered(u64::MAX).map(drop)
     }
 
     pub fn add_tag(&mut self, request: TagRequest) {
@@ -316,7 +396,8 @@ impl Store {
 
     /// Returns the last number that polls report.
     fn get_reported_number(&self) -> u64 {
-        self.get_last_number().saturating_sub(self.unnumbered_change_count)
+        let number = self.get_last_number().saturating_sub(self.unnumbered_change_count);
+        number.min(self.outage_start.unwrap_or(number))
     }
 
     fn check_unlocked(&self, user: &str, has_path: impl Fn(&str) -> bool) -> Result<()> {
@@ -430,11 +511,12 @@ impl Cluster for MemoryCluster<'_> {
     }
 
     async fn get_current_position(&self, _prefix: &str) -> Result<DepotPosition> {
-        Ok(create_position(self.get_last_number()))
+        self.store.borrow().check_majority().map(|()| create_position(self.get_last_number()))
     }
 
     async fn get_position(&self, _prefix: &str, change: ChangeSelector) -> Result<DepotPosition> {
-        self.store.borrow().find_number(&change).map(create_position)
+        let store = self.store.borrow();
+        store.check_numbered(store.find_number(&change)?).map(create_position)
     }
 
     async fn get_position_at(&self, _prefix: &str, time: Timestamp) -> Result<DepotPosition> {
@@ -536,6 +618,9 @@ impl Cluster for MemoryCluster<'_> {
                 false => Err(ErrorCode::InvalidRequest.with_message("outside the prefix").into()),
             };
         }
+        if let TreeSelector::Number(number) = selector {
+            return Ok(Tree::at_number(prefix, *number));
+        }
         let last = store.get_last_number() - store.lagging_change_count as u64;
         let start = if store.lacks_numbers { 0 } else { store.get_reported_number().min(last) };
         let overrides = store.list_changed_files(prefix, start, last).into_iter();
@@ -599,20 +684,33 @@ impl Cluster for MemoryCluster<'_> {
     }
 
     async fn load_merge_graph(&self, _: &[BranchPoint]) -> Result<MergeGraph> {
-        unreachable!("the model has no branches")
+        Ok(self.store.borrow().edges.iter().cloned().collect())
     }
 
     async fn find_changes(&self, _: ChangesQuery) -> Result<Vec<ChangeDocument>> {
-        unreachable!("the model has no branches")
+        Ok(Vec::new())
     }
 
     async fn compare_directories(
         &self,
-        _: &Tree,
-        _: &Tree,
+        from: &Tree,
+        to: &Tree,
         _: bool,
     ) -> Result<Vec<FileDifference<Version>>> {
-        unreachable!("the model has no branches")
+        let mut sides = BTreeMap::<_, [Vec<Version>; 2]>::new();
+        for (index, tree) in [from, to].into_iter().enumerate() {
+            for (path, file) in self.store.borrow().list_tree(tree, &tree.prefix) {
+                sides.entry(path[tree.prefix.len()..].to_owned()).or_default()[index] = file.heads;
+            }
+        }
+        let compare_file = |[from, to]: [Vec<Version>; 2]| {
+            let values = [&from, &to]
+                .map(|heads| BTreeSet::from_iter(heads.iter().map(|v| Some((v.hash?, v.file_id)))));
+            let has_content = values.iter().flatten().any(Option::is_some);
+            let path = from.iter().chain(&to).next()?.path.clone();
+            (has_content && values[0] != values[1]).then_some(FileDifference { path, from, to })
+        };
+        Ok(sides.into_values().filter_map(compare_file).collect())
     }
 
     async fn is_content_lost(&self, _: &FilePath, _: VersionId) -> Result<bool> {
@@ -671,26 +769,27 @@ impl Cluster for MemoryCluster<'_> {
         options: &CommitOptions,
         _upload_bytes: u64,
     ) -> Result<Vec<SavedVersion>> {
-        assert!(!options.is_forced, "no user forces a save, and no outcome is unknown");
-        let (user, releases) = (self.user.to_owned(), options.releases.clone());
-        let describe_entry = |entry: &SaveEntry| {
-            let hash = match &entry.source {
-                SaveSource::Upload(upload) => upload.expected_hash,
-                SaveSource::Copy(source) => {
-                    self.store.borrow().find_version(&source.path, source.id).unwrap().hash
+        assert!(!options.is_forced, "no user forces a save");
+        let (user, options) = (self.user.to_owned(), options.clone());
+        let hashes = self.store.borrow().list_hashes(&request);
+        let mut save = Some(move |store: &mut Store| store.apply_save(&user, request, &options));
+        let result = self.change_store(|store| {
+            let (save, fault) = (save.take().unwrap(), store.next_save_fault.take());
+            if fault == Some(SaveFault::Delay) {
+                store.delayed_saves.push(Box::new(|store| drop(save(store))));
+            } else if fault.is_none() {
+                let versions = save(store)?;
+                if store.check_numbered(versions[0].number.unwrap()).is_ok() {
+                    return Ok(versions);
                 }
-                _ => None,
-            };
-            (entry.path.get_folded().to_owned(), hash)
-        };
-        let hashes = Vec::from_iter(request.entries.iter().map(describe_entry));
-        let mut save = Some(move |store: &mut Store| store.apply_save(&user, request, &releases));
-        let result = self.change_store(|store| save.take().unwrap()(store));
+            }
+            Err(ErrorCode::OutcomeUnknown.with_message("no acknowledgement").into())
+        });
         let mut store = self.store.borrow_mut();
         if let Some(save) = save.filter(|_| store.delays_saves) {
             store.late_save = Some(Box::new(|store| drop(save(store))));
-            store.late_hashes.insert(self.user.into(), hashes);
-        } else if store.lists_unrecorded_saves {
+        }
+        if store.lists_unrecorded_saves {
             store.late_hashes.insert(self.user.into(), hashes);
         }
         result
@@ -705,6 +804,9 @@ impl Cluster for MemoryCluster<'_> {
             if let Some(reply) = store.grants.get(idempotency_key) {
                 return Ok(*reply);
             }
+            store
+                .check_majority()
+                .inspect_err(|_| _ = store.refused_users.insert(self.user.into()))?;
             let has_path =
                 |path: &str| request.paths.iter().any(|requested| fold_path(requested) == path);
             store.check_unlocked(self.user, |path| !request.shared && has_path(path))?;
@@ -735,6 +837,7 @@ impl Cluster for MemoryCluster<'_> {
 
     async fn release_locks(&self, request: &ReleaseRequest) -> Result<EndedLocksReply> {
         self.change_store(|store| {
+            store.check_majority()?;
             let is_named = |lock: &mut Lock| {
                 request.locks.iter().any(|named| {
                     (&*fold_path(&named.path), named.grant) == (lock.path.get_folded(), lock.grant)

@@ -24,7 +24,8 @@ async fn save_paths(model: &mut Model, user: &User, paths: &[&str]) {
 
 async fn create_tag(model: &Model, user: &User) -> SyncTarget {
     let request = user.run_command(Fault::None, async |workspace, depot| {
-        commands::add_tag_files(workspace, depot, commands::create_tag_request(workspace)?).await
+        let request = commands::create_tag_request(workspace)?;
+        commands::add_tag_files(workspace, depot, request).await
     });
     let request = request.await.unwrap().unwrap();
     let mut store = model.store.borrow_mut();

@@ -8,6 +8,7 @@
 //! `DELTASTORE_MODEL_SEEDS=100..200` runs other seeds, and prints the steps of one that fails.
 
 mod ancestry;
+mod branches;
 mod checks;
 mod cluster;
 mod faults;
@@ -15,6 +16,7 @@ mod files;
 mod large_trees;
 mod origins;
 mod other_programs;
+mod outages;
 mod predecessors;
 mod replacements;
 mod scenarios;
@@ -25,6 +27,7 @@ mod user;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 
@@ -40,6 +43,9 @@ const PREFIXES: [&str; 2] = ["game/main/", "game/release/"];
 /// The first line of each file, and the start of each of its names.
 const IDENTITIES: [&str; 4] = ["a.txt", "b.txt", "c.map", "d.map"];
 
+/// How often each command has succeeded.
+type SuccessCounts = BTreeMap<String, usize>;
+
 struct Model {
     random: StdRng,
     store: Rc<RefCell<Store>>,
@@ -49,6 +55,10 @@ struct Model {
     is_lossless: bool,
     detects_stale_edits: bool,
     has_faults: bool,
+    /// Whether the steps include those of `outages`.
+    has_outages: bool,
+    /// By user, the paths that `edit` has marked since the last command that may close files.
+    recent_marks: BTreeSet<(&'static str, String)>,
     /// Whether the steps are those of `other_programs`.
     uses_other_programs: bool,
     /// Whether those steps copy files and give them the names of others, instead of undoing edits.
@@ -62,8 +72,7 @@ struct Model {
     /// By user and key, the last text that a command replaced.
     replaced_texts: BTreeMap<(&'static str, String), String>,
     steps: Vec<String>,
-    /// How often each command has succeeded.
-    success_counts: BTreeMap<String, usize>,
+    success_counts: SuccessCounts,
 }
 
 fn create_model(seed: u64) -> Model {
@@ -82,6 +91,8 @@ fn create_model(seed: u64) -> Model {
         detects_stale_edits,
         shown_renames: BTreeSet::new(),
         has_faults: false,
+        has_outages: false,
+        recent_marks: BTreeSet::new(),
         uses_other_programs: false,
         reuses_paths: false,
         undone_lines: BTreeSet::new(),
@@ -92,7 +103,7 @@ fn create_model(seed: u64) -> Model {
     }
 }
 
-fn run_seed(seed: u64, mut model: Model) -> std::thread::Result<BTreeMap<String, usize>> {
+fn run_seed(seed: u64, mut model: Model) -> std::thread::Result<SuccessCounts> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let is_upgraded = seed % 7 < 2;
     let run = async {
@@ -101,6 +112,7 @@ fn run_seed(seed: u64, mut model: Model) -> std::thread::Result<BTreeMap<String,
             model.store.borrow_mut().omits_origins = is_upgraded && index < STEP_COUNT * 2 / 3;
             match model.uses_other_programs {
                 true => model.run_step_with_other_programs().await,
+                false if model.has_outages => model.run_step_with_outages().await,
                 false => model.run_step().await,
             }
         }
@@ -120,12 +132,17 @@ fn run_seed(seed: u64, mut model: Model) -> std::thread::Result<BTreeMap<String,
 
 #[test]
 fn random_commands_and_kills_keep_every_rule() {
-    run_seeds(create_model);
+    run_seeds(0..2000, |seed| run_seed(seed, create_model(seed)));
 }
 
 #[test]
 fn other_programs_and_reused_paths_lose_no_edit() {
-    run_seeds(other_programs::create_model);
+    run_seeds(0..2000, |seed| run_seed(seed, other_programs::create_model(seed)));
+}
+
+#[test]
+fn saves_of_unknown_outcome_and_later_commands_keep_every_rule() {
+    run_seeds(0..1000, |seed| run_seed(seed, outages::create_model(seed)));
 }
 
 #[test]
@@ -142,10 +159,11 @@ fn check_seed(seed: u64, create_model: fn(u64) -> Model) {
     }
 }
 
-fn run_seeds(create_model: fn(u64) -> Model) {
-    let seeds = std::env::var("DELTASTORE_MODEL_SEEDS").unwrap_or("0..2000".into());
-    let (start, end) = seeds.split_once("..").expect("DELTASTORE_MODEL_SEEDS is START..END");
-    let seeds = start.parse::<u64>().unwrap()..end.parse().unwrap();
+fn run_seeds(default_seeds: Range<u64>, run_seed: fn(u64) -> std::thread::Result<SuccessCounts>) {
+    let seeds = std::env::var("DELTASTORE_MODEL_SEEDS").map_or(default_seeds, |seeds| {
+        let (start, end) = seeds.split_once("..").expect("DELTASTORE_MODEL_SEEDS is START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
     // With one thread in its pool, the order of a seed's actions is fixed.
     let run_part = |part| {
         let pool =
@@ -155,7 +173,7 @@ fn run_seeds(create_model: fn(u64) -> Model) {
                 seeds
                     .clone()
                     .filter(|seed| seed % THREAD_COUNT == part)
-                    .map(|seed| (seed, run_seed(seed, create_model(seed)).ok())),
+                    .map(|seed| (seed, run_seed(seed).ok())),
             )
         })
     };

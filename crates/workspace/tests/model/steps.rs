@@ -60,6 +60,7 @@ impl Model {
             .await;
         self.trace_effects(user, &before.contents, start_number);
         self.check_effect(user, &before, effect, fault);
+        self.check_marks(user, &description, effect);
         let status = user.get_status();
         self.record_conflicts(&[status.conflicts, status.outdated].concat());
         let after = user.files.read_folded_contents();
@@ -161,6 +162,7 @@ impl Model {
                 .await;
             let Some(report) = report else { return };
             self.check_edit(user, path, &before, &report);
+            self.recent_marks.extend(report.open.iter().map(|path| (user.name, path.clone())));
             if report.open.is_empty() {
                 return;
             }
@@ -348,8 +350,8 @@ impl Model {
 
     async fn create_tag(&mut self, user: &User) {
         let read_tag = async |workspace: &mut Workspace, depot: &Depot<'_>| {
-            commands::add_tag_files(workspace, depot, commands::create_tag_request(workspace)?)
-                .await
+            let request = commands::create_tag_request(workspace)?;
+            commands::add_tag_files(workspace, depot, request).await
         };
         let tag = self.run_command(user, ("tag".into(), Effect::KeepsFiles), read_tag).await;
         if let Some(request) = tag {

@@ -10,15 +10,17 @@ use deltastore_model::api::MergeRequest;
 use deltastore_model::fold_path;
 
 use crate::commands::branch_merge::decisions::{create_sides, decide_overlaps};
+use crate::commands::gate::{Command, admit_command, refuse_partial_merge};
 use crate::commands::merge::{execute_merge, plan_merge};
 use crate::commands::observe::{
     find_unsaved_renames, list_undecided_paths, load_constraints, observe_keys,
 };
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::restore::revert_files;
-use crate::commands::save::submit::record_stored_save;
-use crate::paths::quote_argument;
+use crate::names::is_marker;
+use crate::paths::{quote_argument, split_path};
 use crate::plan::WorkingFile;
+use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::merge::{MergeOptions, MergePlan, PickPolicy};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
@@ -85,9 +87,21 @@ fn observe_merged_files(workspace: &Workspace, merge: &PendingMerge) -> Result<V
     observe_keys(workspace, merge.files.keys().map(String::as_str))
 }
 
+/// Ends the pending merge if all of its files are reverted. An interrupted command may have marked them so
+/// without writing them.
+pub fn end_reverted_merge(workspace: &mut Workspace) -> Result<()> {
+    let Some(merge) = workspace.state.get_setting(setting::PENDING_MERGE)? else { return Ok(()) };
+    let is_reverted = merge.is_written
+        && !merge.files.is_empty()
+        && merge.files.values().all(|file| file.is_reverted)
+        && observe_merged_files(workspace, &merge)
+            .is_ok_and(|files| !files.iter().any(WorkingFile::has_unsaved_work));
+    if is_reverted { workspace.state.commit_merge(None) } else { Ok(()) }
+}
+
 /// Reverts the files of the pending merge, with any later edits of them, and ends it.
 pub async fn abort_merge(workspace: &mut Workspace, depot: &Depot<'_>) -> Result<SyncReport> {
-    record_stored_save(workspace, Some(depot)).await?;
+    admit_command(workspace, Some(depot), Command::AbortMerge).await?;
     let Some(mut merge) = workspace.state.get_setting(setting::PENDING_MERGE)? else {
         return Err(Error::Workspace("this workspace has no unsaved merge".into()));
     };
@@ -156,6 +170,10 @@ pub async fn resolve_merged_files(
     selection: &Selection,
     options: &ResolveOptions<'_>,
 ) -> Result<Option<MergeReport>> {
+    // Otherwise `resolve_file` follows, which may repeat the pending save.
+    if workspace.state.has_setting(setting::PENDING_MERGE) {
+        admit_command(workspace, Some(depot), Command::ResolveMerge).await?;
+    }
     let (side, is_forced, tool) = (options.take.as_deref(), options.is_forced, options.tool);
     let merge = workspace.state.get_setting(setting::PENDING_MERGE)?;
     let Some(mut merge) = merge.filter(|merge| merge.is_written) else { return Ok(None) };
@@ -276,13 +294,8 @@ pub async fn check_pending_merge(
     let Some(merge) = workspace.state.get_setting(setting::PENDING_MERGE)? else { return Ok(None) };
     let command = format_command(&merge);
     if !selection.is_all() {
-        if let Some(working) = unsaved.iter().find(|working| merge.files.contains_key(&working.key))
-        {
-            let message =
-                "It belongs to a merge, which is saved whole. Run `deltastore save` without paths.";
-            report.add_refusal(&working.file.path, message);
-        }
-        return Ok(None);
+        let keys = unsaved.iter().map(|working| &working.key);
+        return refuse_partial_merge(workspace, keys, report).map(|()| None);
     } else if !merge.is_written {
         return Err(Error::NeedsDecision(format!(
             "nothing was saved, because a merge was interrupted; run {command} again, or \
@@ -298,8 +311,18 @@ pub async fn check_pending_merge(
     }
     let mut saved_keys = HashSet::<_>::from_iter(unsaved.iter().map(|working| &*working.key));
     report.stale.iter().for_each(|path| _ = saved_keys.remove(&*fold_path(path)));
+    // The state of an excluded or pinned file does not tell what the branch has.
+    let (included, keys) =
+        (workspace.state.get_included()?, merge.files.keys().map(String::as_str));
+    check_unpinned(&workspace.prefix, &workspace.state.get_pins()?, keys)?;
     for (key, file) in &merge.files {
-        let is_saved = saved_keys.contains(&**key)
+        check_included(&included, key, &file.path)?;
+        // No save deletes the marker of a directory that has files again.
+        let is_filled = file.value.is_none()
+            && is_marker(key)
+            && !workspace.files.is_empty_directory(split_path(&file.path).0);
+        let is_saved = is_filled
+            || saved_keys.contains(&**key)
             || workspace.state.find_file(key, key)?.get_base_value() == file.value;
         if file.is_reverted || !is_saved {
             let message = format!(

@@ -35,10 +35,11 @@ pub fn check_reported(
             && (is_conflict(&file.shown_heads)
                 || observe_keys(workspace, [&**key])?[0].has_unsaved_work())
         {
+            report.conflicts.retain(|conflict| conflict.get_key() != *key);
             report.conflicts.push(Conflict::new(&file.path, &file.shown_heads, file.get_base_id()));
             report.add_refusal(
                 &file.path,
-                "`sync` did not list its heads. Look at them, and run the command again.",
+                "No earlier command has listed its heads. Look at them, and run the command again.",
             );
         }
     }

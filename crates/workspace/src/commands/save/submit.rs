@@ -1,4 +1,4 @@
-//! Sending one change, and learning its outcome after an interruption.
+//! Sending one change, and recording its versions.
 //!
 //! A change and its idempotency key are recorded in the workspace before it is sent. Sending it
 //! again therefore gives the same versions, whatever happened to the first attempt. The record reaches the
@@ -8,15 +8,16 @@ use std::collections::BTreeSet;
 
 use deltastore_client::{
     CommitOptions, Error, Result, SaveEntry, SaveSource, SavedVersion, Upload, Version,
-    create_idempotency_key, ignore_error,
+    create_idempotency_key,
 };
 use deltastore_model::limits::RELEASE_COUNT_MAX;
-use deltastore_model::{ChangeId, CopySource, ErrorCode, LockRequestId, fold_path};
-use futures::{StreamExt, TryStreamExt, stream};
+use deltastore_model::{CopySource, ErrorCode, LockRequestId, fold_path};
+use futures::{StreamExt, stream};
 
 use crate::commands::branch_merge::pending::is_placeholder;
 use crate::commands::executor::aliases::record_aliases;
-use crate::commands::held_locks::{create_lock_refusal, renew_ending_locks};
+use crate::commands::gate::admit_save;
+use crate::commands::held_locks::create_lock_refusal;
 use crate::commands::save::predecessors::{select_predecessors, split_predecessors};
 use crate::commands::save::stale::record_saved_entries;
 use crate::plan::lost_versions::{list_origin_ids, mark_lost_edit};
@@ -24,12 +25,10 @@ use crate::plan::save::{create_copy_source, list_saved_renames};
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
 use crate::report::{ChangeKind, Conflict, FileChange, SaveReport};
-use crate::selection::Selection;
 use crate::state::file::{FileState, is_conflict};
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::state::sentinels::Sentinel;
 use crate::state::{State, Update, encode_value, setting};
-use crate::working_copy::{get_local_value, inspect_files};
 use crate::workspace::Workspace;
 
 /// Returns whether each of `entries` is a copy of a content that the cluster has, and so needs no upload.
@@ -111,7 +110,7 @@ fn create_lock_options(workspace: &Workspace, is_forced: bool) -> Result<CommitO
     Ok(CommitOptions { is_forced, grants, workspace, ..Default::default() })
 }
 
-async fn send_change(
+pub async fn send_change(
     workspace: &Workspace,
     depot: &Depot<'_>,
     save: &PendingSave,
@@ -148,7 +147,7 @@ async fn send_change(
 
 /// Starts to make the working files of `save` durable. That must end before their versions are
 /// recorded: after a power loss, a file that lacks saved bytes would look like an edit.
-fn start_flush(workspace: &Workspace, save: &PendingSave) -> impl Future<Output = ()> + use<> {
+pub fn start_flush(workspace: &Workspace, save: &PendingSave) -> impl Future<Output = ()> + use<> {
     let entries = save.entries.iter();
     let locations = entries.map(|entry| entry.local.as_ref().map_or(&entry.path, |l| &l.location));
     let (files, locations) = (workspace.files.clone(), Vec::from_iter(locations.cloned()));
@@ -165,7 +164,7 @@ fn derive_idempotency_key(state: &State, save: &PendingSave) -> Result<String> {
     Ok(blake3::hash(&encode_value(&fields)).to_hex()[..32].into())
 }
 
-/// Saves `save` as one change and records its versions.
+/// Saves `save` as one change and records its versions, unless it adds a refusal to `report`.
 pub async fn submit_change(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -173,6 +172,9 @@ pub async fn submit_change(
     is_forced: bool,
     report: &mut SaveReport,
 ) -> Result<()> {
+    if !admit_save(workspace, depot, &save, report).await? {
+        return Ok(());
+    }
     let flush = start_flush(workspace, &save);
     let mut update = Update::default();
     let locks = workspace.state.get_locks()?;
@@ -196,133 +198,8 @@ pub async fn submit_change(
             complete_save(workspace, depot, save, versions, is_forced, report).await
         }
         Err(error) if error.get_code() == Some(ErrorCode::OutcomeUnknown) => Err(error),
-        Err(error) => discard_pending_save(workspace).and(Err(error)),
+        Err(error) => workspace.state.discard_pending_save().and(Err(error)),
     }
-}
-
-fn discard_pending_save(workspace: &mut Workspace) -> Result<()> {
-    let mut update = Update::default();
-    update.remove_setting(setting::PENDING_SAVE);
-    workspace.state.commit_update(update)
-}
-
-/// Returns whether the same request can succeed once a lock, a token or a disk has changed.
-fn is_temporary_refusal(error: &Error) -> bool {
-    use ErrorCode::{Forbidden, InsufficientStorage, Locked, Unauthenticated};
-    matches!(error.get_code(), Some(Locked | Forbidden | Unauthenticated | InsufficientStorage))
-}
-
-/// Settles a save whose outcome is unknown. It is sent again if this command repeats it: the
-/// same message, files and contents. Otherwise it is recorded if the server has it, and
-/// discarded if not; should it arrive later, its versions are heads like any others.
-pub async fn settle_pending_save(
-    workspace: &mut Workspace,
-    depot: &Depot<'_>,
-    selection: &Selection,
-    (message, is_forced): (&str, bool),
-    report: &mut SaveReport,
-) -> Result<()> {
-    let Some(mut save) = workspace.state.get_setting(setting::PENDING_SAVE)? else { return Ok(()) };
-    let keys: Vec<_> = save.entries.iter().map(|entry| fold_path(&entry.path)).collect();
-    let files = keys.iter().map(|key| workspace.state.find_file(key, key));
-    let files = files.collect::<Result<Vec<_>>>()?;
-    let locals = inspect_files(&*workspace.files, keys.iter().map(String::as_str).zip(&files));
-    let mut is_repeated = save.message == message && keys.iter().all(|k| selection.contains(k));
-    for (entry, local) in save.entries.iter_mut().zip(locals) {
-        is_repeated &= local.as_ref().is_ok_and(|local| get_local_value(local) == entry.value);
-        entry.local = local.ok().flatten();
-    }
-    start_flush(workspace, &save).await;
-    let mut refusal = None;
-    if is_repeated {
-        match send_change(workspace, depot, &save, is_forced).await {
-            Ok(versions) => {
-                return complete_save(workspace, depot, save, versions, is_forced, report).await;
-            }
-            Err(error) if error.is_transient() => return Err(report_unknown_outcome(&error)),
-            Err(error) => refusal = Some(error).filter(is_temporary_refusal),
-        }
-    }
-    // The first attempt may have passed the same check, and may still be stored.
-    let refusal = refusal.map_or(Ok(()), |error| Err(report_unknown_outcome(&error)));
-    match find_saved_versions(workspace, depot, &save).await {
-        Ok(Some(versions)) => {
-            complete_save(workspace, depot, save, versions, is_forced, report).await
-        }
-        Ok(None) => {
-            refusal?;
-            renew_ending_locks(workspace, depot, |_| !save.keeps_open).await?;
-            discard_pending_save(workspace)
-        }
-        Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
-            refusal?;
-            discard_pending_save(workspace)
-        }
-        Err(error) if error.is_transient() => Err(report_unknown_outcome(&error)),
-        Err(error) => Err(error),
-    }
-}
-
-/// Records a save whose outcome is unknown if it is numbered, and otherwise leaves it pending.
-/// Every command that changes files or locks does this first, so that it starts from their versions.
-pub async fn record_stored_save(
-    workspace: &mut Workspace,
-    depot: Option<&Depot<'_>>,
-) -> Result<()> {
-    let Some((save, depot)) = workspace.state.get_setting(setting::PENDING_SAVE)?.zip(depot) else {
-        return Ok(());
-    };
-    let Ok(Some(versions)) = find_saved_versions(workspace, depot, &save).await else {
-        return Ok(());
-    };
-    start_flush(workspace, &save).await;
-    record_versions(workspace, depot, save, versions, &mut SaveReport::default()).await
-}
-
-/// Returns the versions of `save`, if this site has a change with the same entries. It fails while that
-/// change has no number.
-async fn find_saved_versions(
-    workspace: &Workspace,
-    depot: &Depot<'_>,
-    save: &PendingSave,
-) -> Result<Option<Vec<SavedVersion>>> {
-    let paths = save.entries.iter().map(|entry| workspace.prefix.get_server_path(&entry.path));
-    let paths = paths.collect::<Result<Vec<_>>>()?;
-    let Some(first_path) = paths.first() else { return Ok(None) };
-    let mut sorted: Vec<_> = paths.iter().map(|path| path.get_folded()).collect();
-    sorted.sort_unstable();
-    let fetch_version = async |change: ChangeId, index: usize| {
-        let path = &paths[index];
-        let id = change.get_version_id(sorted.partition_point(|&key| key < path.get_folded()));
-        let version = depot.cluster.get_version(path, id).await?;
-        let heads = depot.cluster.get_heads(path).await?.into_iter().map(|head| head.id);
-        Ok(SavedVersion {
-            version,
-            number: None,
-            other_heads: heads.filter(|head| *head != id).collect(),
-        })
-    };
-    for candidate in
-        ignore_error(depot.cluster.get_log(first_path, None).await, ErrorCode::NotFound)?
-            .unwrap_or_default()
-    {
-        if *candidate.message != save.message || !save.entries[0].matches_version(&candidate) {
-            continue;
-        }
-        let versions = stream::iter(0..paths.len())
-            .map(|index| fetch_version(candidate.change, index))
-            .buffered(CONCURRENT_REQUEST_COUNT)
-            .try_collect::<Vec<_>>();
-        if let Some(versions) = ignore_error(versions.await, ErrorCode::NotFound)?
-            && save.entries.iter().zip(&versions).all(|(e, v)| e.matches_version(&v.version))
-        {
-            // A visible change may be at one site only. One with a number is durable.
-            let change = candidate.change.into();
-            limit_wait(depot.cluster.get_position(workspace.prefix.as_str(), change)).await?;
-            return Ok(Some(versions));
-        }
-    }
-    Ok(None)
 }
 
 /// Merges the parents that did not fit in `versions`, which it replaces by the last merges.
@@ -354,7 +231,7 @@ async fn merge_remaining_parents(
 }
 
 /// Completes a save whose `versions` are stored. The same command recovers from any failure.
-async fn complete_save(
+pub async fn complete_save(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     save: PendingSave,
@@ -371,7 +248,7 @@ async fn complete_save(
 }
 
 /// Makes `versions` the parents of their working files, and reports the other heads.
-async fn record_versions(
+pub async fn record_versions(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     save: PendingSave,
@@ -388,10 +265,12 @@ async fn record_versions(
         .state
         .record_moved_keys(&mut update, save.entries.iter().map(|e| fold_path(&e.path)))?;
     workspace.state.record_mark(&mut update, save.mark.as_ref())?;
-    if let Some(merge) = &save.merge {
+    if workspace.state.get_setting(setting::PENDING_MERGE)?.is_some_and(|m| save.records_merge(&m))
+    {
         update.remove_setting(setting::PENDING_MERGE);
-        report.merged_branch = Some(merge.source.clone());
     }
+    report.merged_branch = save.merge.as_ref().map(|merge| merge.source.clone());
+    let reopened = workspace.state.get_or_default(setting::REOPENED_KEYS)?;
     // A lock that was taken after an interruption of the save is for the next edit.
     let mut renewed = BTreeSet::new();
     if save.grants.is_some() {
@@ -446,7 +325,9 @@ async fn record_versions(
         let local = entry.local.filter(|local| Some(local.value) == entry.value);
         // A sync since the interruption may have moved the working file on.
         if previous.get_base_id() == entry.base_id {
-            file.is_open = previous.is_open && (save.keeps_open || renewed.contains(&key));
+            file.is_open = previous.is_open
+                && (save.keeps_open || renewed.contains(&key) || reopened.contains(&key));
+            file.conflict.is_unreported = !file.shown_heads.is_empty();
             file.is_saved_here = true;
             file.stat = local.and_then(|local| local.get_reliable_stat());
             update.put_file(&key, &file);
@@ -459,12 +340,12 @@ async fn record_versions(
         });
     }
     record_aliases(workspace, &mut update, &[])?;
-    update.remove_setting(setting::PENDING_SAVE);
+    update.remove_pending_save();
     // If a power loss undoes this, the next command finds the pending save stored.
     workspace.state.commit_deferred(update)
 }
 
-fn report_unknown_outcome(cause: &Error) -> Error {
+pub fn report_unknown_outcome(cause: &Error) -> Error {
     if let Some(refusal) = cause.get_lock_refusal() {
         return Error::LockedAfterLostReply(refusal.clone().into());
     }

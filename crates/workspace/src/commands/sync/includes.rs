@@ -3,16 +3,39 @@
 use deltastore_client::{Error, Result, TreeSelector};
 use futures::{TryStreamExt, future};
 
-use crate::commands::observe::find_unmatched_paths;
+use crate::commands::observe::{find_unmatched_paths, find_unsaved_renames};
 use crate::commands::sync::target::{Scope, Target};
 use crate::plan::constraints::check_included;
 use crate::remote::depot::Depot;
 use crate::report::Failure;
 use crate::selection::Selection;
 use crate::state::State;
-use crate::state::file::HeadsByKey;
+use crate::state::file::{FileState, HeadsByKey};
 use crate::working_copy::locator::Locator;
 use crate::workspace::Workspace;
+
+/// Fails if `included` omits an unsaved rename or deletion, which the sync would forget.
+pub fn check_omitted_work(workspace: &Workspace, included: &Selection) -> Result<()> {
+    let is_omitted =
+        |(old, new): &(String, String)| !(included.contains(old) && included.contains(new));
+    let mut locator = Locator::new(&*workspace.files);
+    let is_deleted = |(key, file): &(String, FileState)| {
+        file.is_removed
+            && file.get_base_value().is_some()
+            && matches!(locator.find_file(key), Ok(None))
+    };
+    let work =
+        if let Some((old, new)) = find_unsaved_renames(workspace)?.into_iter().find(is_omitted) {
+            format!("rename of path={old:?} to {new:?}")
+        } else if let Some((_, file)) =
+            workspace.state.list_unselected_files(included)?.into_iter().find(is_deleted)
+        {
+            format!("deletion of path={:?}", file.path)
+        } else {
+            return Ok(());
+        };
+    Err(Error::Workspace(format!("--include omits the unsaved {work}; save or revert that first")))
+}
 
 /// Refuses a new path of `included` that is no working directory and has never had a file. It is
 /// probably mistyped, and the sync would remove the files of the intended one.

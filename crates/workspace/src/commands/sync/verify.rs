@@ -55,6 +55,17 @@ fn commit_lost_files(workspace: &mut Workspace, mut files: Vec<(String, FileStat
         }
     }
     workspace.state.change_setting(&mut update, setting::LOST_EDIT_PARENTS, |p| p.extend(ids))?;
+    // No save can record a merge of a lost tree, and its abort would replace the last copies.
+    if let Some(merge) = workspace.state.get_setting(setting::PENDING_MERGE)?
+        && files.iter().any(|(key, _)| merge.files.contains_key(key))
+    {
+        update.remove_setting(setting::PENDING_MERGE);
+        workspace.warnings.push(format!(
+            "the unsaved merge of source={:?} has ended, because no site has some of its versions; \
+             its files stay as unsaved work, so save them and merge again",
+            merge.request.source
+        ));
+    }
     workspace.state.commit_update(update)?;
     commit_files(workspace, files)
 }
