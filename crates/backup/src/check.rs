@@ -134,7 +134,8 @@ impl Backup {
             if let Some(content_id) = get_content_id(entry).filter(|id| !purged_ids.contains(id))
                 && (damaged_ids.contains(&content_id) || !self.has_content(content_id)?)
             {
-                references.push(VersionReference { path: entry.path.to_string(), id: *id });
+                references
+                    .push(VersionReference { path: entry.get_target().0.to_string(), id: *id });
             }
         }
         Ok(references)

@@ -232,7 +232,7 @@ impl Run<'_> {
                         Some(ErrorCode::NotFound | ErrorCode::ContentLost)
                     ) =>
                 {
-                    let path = version.entry.path.to_string();
+                    let path = version.entry.get_target().0.to_string();
                     return Ok(Copied::Absent(VersionReference { path, id: version.id }));
                 }
                 result => result?,

@@ -388,7 +388,7 @@ impl Backup {
             for version @ Version { id, entry, .. } in &versions {
                 match get_content_id(entry).filter(|id| undone_ids.contains(id)) {
                     Some((key, hash)) if !self.contents.has_record(key, hash)? => uncopied_versions
-                        .push(VersionReference { path: entry.path.to_string(), id: *id }),
+                        .push(VersionReference { path: entry.get_target().0.to_string(), id: *id }),
                     _ => expected.push(version.clone()),
                 }
             }

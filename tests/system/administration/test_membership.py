@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import os
 import ssl
 import subprocess
 from pathlib import Path
@@ -453,3 +454,14 @@ async def test_running_machine_becomes_the_new_node_of_its_name_only_if_it_was_e
             await former.client.check_version(version)
         else:
             await wait_until_replaced(former)
+
+
+async def test_node_remove_says_to_erase_the_disks() -> None:
+    async with open_dev(nodes=2) as cluster:
+        admin = cluster.nodes[0].client
+        variables = {"DELTASTORE_URL": admin.url, "DELTASTORE_TOKEN": admin.token or ""}
+        command = [find_binary(), "node", "remove", "a2"]
+        result = await asyncio.to_thread(
+            subprocess.run, command, env=os.environ | variables, capture_output=True, text=True
+        )
+        assert "erase its disks" in result.stderr

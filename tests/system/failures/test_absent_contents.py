@@ -165,3 +165,24 @@ async def test_every_node_reports_a_loss_in_its_polls():
         await erase_contents(cluster)
         (await cluster.nodes[0].client.read_file("game/lost")).check_error(410, "content_lost")
         assert await list_flags() == [True] * 6
+
+
+async def test_lost_content_of_a_deleted_shelf_is_named_by_its_target_path(tmp_path):
+    workspace = tmp_path / "workspace"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/empty", b"")
+        await run_cli(admin, "clone", "game", workspace)
+        (workspace / "gate").write_bytes(b"content")
+        await run_cli(admin, "shelve", "-m", "New gate", cwd=workspace)
+        (shelf,) = (await run_cli(admin, "shelf", "list", cwd=workspace))["shelves"]
+        await run_cli(admin, "shelf", "delete", shelf["name"])
+        await erase_contents(cluster)
+
+        async def find_path_problem():
+            paths = (await admin.get_status())["lost_paths"]
+            return None if "game/gate" in paths else f"lost_paths={paths}"
+
+        await wait_until(find_path_problem)
+        report = await run_cli(admin, "backup", "create", tmp_path / "backup", expected_status=1)
+        assert "game/gate" in [version["path"] for version in report["uncopied_versions"]]

@@ -244,10 +244,16 @@ pub fn run_node_command(command: NodeCommand, context: &Context) -> anyhow::Resu
             },
             context,
         ),
-        NodeCommand::Remove { name, dead } => change_membership(
-            MembershipChange::RemoveNode { name: name.into(), is_dead: dead },
-            context,
-        ),
+        NodeCommand::Remove { name, dead } => {
+            let request =
+                MembershipChange::RemoveNode { name: name.as_str().into(), is_dead: dead };
+            change_membership(request, context)?;
+            print_warning(&format!(
+                "no later purge reaches node={name}; once `cluster status` no longer lists it, stop \
+                 it, and erase its disks and keys"
+            ));
+            Ok(())
+        }
     }
 }
 

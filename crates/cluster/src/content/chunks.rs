@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::name::{BULK_BYTES_MIN, ContentName};
 use super::read::{ContentReader, get_content_name};
+use crate::purged_contents::PurgedContents;
 use crate::rpc::{Failure, Outcome, Peer, Request, View, encode_value};
 
 /// The chunks in flight while a node collects a representation.
@@ -90,9 +91,14 @@ impl Request for ReadChunk {
         self.name.content.size.min(if may_compute { u64::MAX } else { CHUNK_BYTES })
     }
 
-    async fn serve(self, reader: &Arc<ContentReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
+    async fn serve(
+        mut self,
+        reader: &Arc<ContentReader>,
+        view: &Arc<View>,
+    ) -> Outcome<Self::Reply> {
         let Self { name, index, is_verified, is_second_attempt, .. } = self;
         reader.check_purge(name)?;
+        self.base.take_if(|base| reader.purged.contains((name.key, *base)));
         if let (Selection::Cheapest(expected), Some(base)) = (&self.selection, self.base)
             && let Some(links) = reader.find_cached_deltas(name, base, expected.as_ref())
         {
@@ -165,9 +171,10 @@ impl ReadChunk {
         }
     }
 
-    pub(super) fn with_base(self, base: Option<&Version>) -> Self {
+    /// Ignores a purged base, because a delta discloses its base too.
+    pub(super) fn with_base(self, base: Option<&Version>, purged: &PurgedContents) -> Self {
         let base = base.and_then(ContentName::from_version);
-        let base = base.filter(|base| base.key == self.name.key);
+        let base = base.filter(|base| base.key == self.name.key && !purged.contains(base.get_id()));
         Self { base: base.map(|base| base.content.hash), ..self }
     }
 
@@ -274,8 +281,8 @@ impl ContentReader {
         let name = get_content_name(version)?;
         JobContext::get_current().raise_size(name.content.size);
         if !expected.is_some_and(Representation::is_content) {
-            let mut request =
-                ReadChunk::new(name, Selection::Cheapest(expected.cloned()), index).with_base(base);
+            let mut request = ReadChunk::new(name, Selection::Cheapest(expected.cloned()), index)
+                .with_base(base, &self.purged);
             let mut chunk = self.fetch_shared_chunk(&request).await?;
             if chunk.as_ref().is_some_and(|chunk| self.has_purged_ancestor(name, chunk)) {
                 self.cache.remove_item(request.get_cache_key());
@@ -285,7 +292,8 @@ impl ContentReader {
             }
             // The client starts again, and must not get a first chunk that no holder continues.
             if index > 0 && chunk.as_ref().map(|chunk| &chunk.representation) != expected {
-                let first = ReadChunk::new(name, Selection::Cheapest(None), 0).with_base(base);
+                let first = ReadChunk::new(name, Selection::Cheapest(None), 0)
+                    .with_base(base, &self.purged);
                 self.cache.remove_item(first.get_cache_key());
                 self.cache.remove_item(request.get_cache_key());
             }

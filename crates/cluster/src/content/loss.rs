@@ -2,12 +2,13 @@
 //! has no copy. The decision is not stored, since a save of the same bytes or a returning disk ends it.
 //! The node that decides it tells all others, so that workspaces learn of it from any poll.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use deltastore_model::api::DiskState;
-use deltastore_model::{Error, ErrorCode};
-use deltastore_store::ContentStore;
+use deltastore_model::{ContentHash, Error, ErrorCode, StorageKey};
+use deltastore_store::{ContentStore, DamagedBase};
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -36,11 +37,13 @@ impl Request for SelectAbsent {
             reader.check_complete()?;
             let (set, mut absent_ids) = (reader.store.get_set(), Vec::new());
             for id @ (key, hash) in self.0 {
-                // The repair of a damaged base may repair the content too.
+                // The repair of a damaged base may repair the content too, unless that base is lost.
+                let lost_hashes = reader.list_lost_hashes(key);
                 let may_have = |store: &ContentStore| {
                     Ok(store.has_record(key, hash)?
                         && (!store.is_damage_dismissed(key, hash)
-                            || store.find_damaged_base(key, hash)?.is_some()))
+                            || store.find_damaged_base(key, hash)?.is_some()
+                                && !store.has_irreparable_base(key, hash, &lost_hashes)?))
                 };
                 if !set.access_all(may_have)?.contains(&true)
                     && !set.disks.iter().any(|disk| disk.parity.may_rebuild(id))
@@ -87,6 +90,35 @@ impl ContentReader {
             && !self.rpc.history.is_abandoned()
             && disks.iter().all(|disk| matches!(disk.state, DiskState::Online | DiskState::Full));
         if is_complete { Ok(()) } else { Err(Failure::NotReady) }
+    }
+
+    /// Replaces the contents of this node that its last check has found to be lost.
+    pub(crate) fn set_lost_ids(&self, ids: BTreeSet<ContentId>) {
+        *self.lost_ids.lock() = ids;
+    }
+
+    fn list_lost_hashes(&self, key: StorageKey) -> Vec<ContentHash> {
+        let ids = (key, ContentHash([0; _]))..=(key, ContentHash([u8::MAX; _]));
+        self.lost_ids.lock().range(ids).map(|&(_, hash)| hash).collect()
+    }
+
+    /// Returns the damaged bases of `ids` at this node. They may be contents that no version names.
+    pub(crate) async fn list_damaged_bases(
+        self: &Arc<Self>,
+        ids: BTreeSet<ContentId>,
+    ) -> Outcome<Vec<ContentId>> {
+        let find_bases = |reader: &ContentReader| {
+            let (set, mut base_ids) = (reader.store.get_set(), Vec::new());
+            for (key, hash) in ids {
+                for base in set.access_all(|store| store.find_damaged_base(key, hash))? {
+                    if let Some(DamagedBase::Stored(base)) = base {
+                        base_ids.push((key, base));
+                    }
+                }
+            }
+            Ok(base_ids)
+        };
+        self.executor.run_job(self, false, find_bases).await
     }
 
     /// Returns whether any node has recently found a lost content.

@@ -1,5 +1,6 @@
 //! Reading a content as a pipeline of parts, each of which may come from any holder.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ use super::chunks::Chunk;
 use super::export::GetSignature;
 use super::fallback::Fallback;
 use super::loss::create_loss_error;
-use super::name::ContentName;
+use super::name::{ContentId, ContentName};
 use super::payload::Payloads;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
@@ -75,6 +76,9 @@ pub(crate) struct ContentReader {
     /// When the last `AnnounceLoss` arrived.
     #[new(default)]
     pub(super) loss_time: parking_lot::Mutex<Option<Instant>>,
+    /// See `set_lost_ids`.
+    #[new(default)]
+    pub(super) lost_ids: parking_lot::Mutex<BTreeSet<ContentId>>,
     pub(super) executor: Arc<Executor>,
     pub(super) rpc: Arc<Rpc>,
     pub(super) store: Arc<ContentDisks>,

@@ -136,7 +136,8 @@ impl ContentReader {
         read_rest: fn(ChunkSource, Chunk) -> F,
     ) -> Result<T> {
         let selection = Selection::Single(kinds, None);
-        let request = ReadChunk::new(get_content_name(version)?, selection, 0).with_base(base);
+        let request =
+            ReadChunk::new(get_content_name(version)?, selection, 0).with_base(base, &self.purged);
         let mut restart_count = 0;
         loop {
             let first = self.fetch_shared_chunk(&request).await?.ok_or(Failure::Absent)?;

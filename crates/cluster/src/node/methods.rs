@@ -26,9 +26,10 @@ impl Node {
         self.rpc.get_view().layout.clone()
     }
 
-    /// Returns whether any node has recently found a content that no site has.
+    /// Returns whether any node has recently found a content that no site has, or this one is about to
+    /// check whether any site has what its disks have lost.
     pub fn has_lost_contents(&self) -> bool {
-        self.content_reader.has_lost_contents()
+        self.content_reader.has_lost_contents() || self.follower.may_have_lost_contents()
     }
 
     /// Returns the nodes of this site that clients should avoid, because they do not answer this node.

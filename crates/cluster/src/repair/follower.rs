@@ -86,6 +86,9 @@ pub(crate) struct Follower {
     scanned_digest: Mutex<Option<u64>>,
     #[new(default)]
     needs_rescan: AtomicBool,
+    /// From a start without cursors until nothing is missing: the number of fetches at that start.
+    #[new(default)]
+    refill_start: Mutex<Option<u64>>,
 }
 
 impl Follower {
@@ -104,6 +107,12 @@ impl Follower {
         *self.scanned_digest.lock() != Some(view.compute_placement_digest())
     }
 
+    /// Returns whether this node's disks have lost contents, and it has yet to get one from elsewhere.
+    /// All sites may then have lost them, which takes several failed fetches to decide.
+    pub fn may_have_lost_contents(&self) -> bool {
+        *self.refill_start.lock() == Some(self.missing.get_fetched_count())
+    }
+
     pub(super) fn is_rebuilding(&self, view: &View) -> bool {
         self.store.needs_recovery() || self.is_behind(view) || self.missing.has_backlog()
     }
@@ -114,6 +123,8 @@ impl Follower {
         let cursors: Cursors =
             stored.and_then(|bytes| decode_value(&bytes).ok()).unwrap_or_default();
         *self.stored_digest.lock() = None;
+        let is_emptied = cursors.positions.is_empty() && self.replicator.has_numbered_changes();
+        *self.refill_start.lock() = is_emptied.then(|| self.missing.get_fetched_count());
         Progress {
             cursors,
             look_ahead: None,
@@ -307,6 +318,7 @@ impl Worker for FollowerWorker {
         let pass = follower.audit.get_pass(PassKind::Content);
         let (ticket, view) = (pass.begin_pass(), follower.rpc.get_view());
         follower.follow_logs(&view, progress, ticket.is_some()).await?;
+        follower.refill_start.lock().take_if(|_| follower.missing.get_length() == 0);
         pass.complete_pass(ticket);
         Ok(WorkerState::Busy)
     }

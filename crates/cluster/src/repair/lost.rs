@@ -63,6 +63,9 @@ impl LossWorker {
             view.is_owner(id.0) && !self.purged.contains(id) && !self.holder.has_content(id)
         });
         let mut ids = self.missing.list_failing(FAILURE_COUNT_MIN);
+        if !ids.is_empty() {
+            ids.extend(self.content_reader.list_damaged_bases(ids.clone()).await?);
+        }
         ids.extend(self.paths.keys());
         let lost_ids = self.content_reader.select_lost(&Vec::from_iter(ids)).await?;
         self.paths.retain(|id, _| lost_ids.binary_search(id).is_ok());
@@ -76,7 +79,7 @@ impl LossWorker {
             for entry in versions.into_iter().map(|version| version.entry) {
                 let id = entry.content.map(|content| (entry.storage_key, content.hash));
                 if let Some(paths) = id.and_then(|id| found.get_mut(&id)) {
-                    paths.push(entry.path);
+                    paths.push(entry.get_target().0.clone());
                 }
             }
             cursor = next_cursor;
@@ -101,6 +104,7 @@ impl Worker for LossWorker {
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let outcome = self.update_paths().await;
+        self.content_reader.set_lost_ids(self.paths.keys().copied().collect());
         if self.paths.values().any(|paths| !paths.is_empty()) {
             self.content_reader.announce_loss().await;
         }

@@ -64,6 +64,10 @@ impl Replicator {
         self.blocked_on.lock().clone()
     }
 
+    pub fn has_numbered_changes(&self) -> bool {
+        self.catalog.list_last_numbers().is_ok_and(|numbers| !numbers.is_empty())
+    }
+
     pub fn get_missing_record_count(&self) -> u64 {
         self.missing_record_count.get_sum()
     }

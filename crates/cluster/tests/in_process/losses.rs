@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_cluster::{EntryRequest, EntrySource, Settings, Upload};
+use deltastore_cluster::{EntryRequest, EntrySource, PurgeTarget, Settings, Upload};
 use deltastore_model::{ErrorCode, FilePath, Version};
 use deltastore_store::ContentInput;
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use tokio::time::sleep;
 
 use crate::fixture::{
@@ -51,6 +53,71 @@ async fn content_is_lost_only_while_every_node_says_that_it_has_no_copy() {
     assert_eq!(find_read_error(&fixture, &version).await, None);
     sleep(Duration::from_secs(10)).await;
     assert_eq!(list_losses(), no_loss);
+}
+
+/// Saves a snapshot with a file of its own and a delta on it, and removes that file at every site.
+async fn lose_snapshot() -> (Arc<Fixture>, [Version; 2]) {
+    let settings = Settings {
+        inline_bytes_max: 4096,
+        spare_bytes_max: 0,
+        parity_interval_s: 0,
+        ..Settings::default()
+    };
+    let fixture = start_configured_cluster(&["a", "b"], settings).await;
+    let (node, path) = (fixture.get_node("a1"), FilePath::parse("depot/file").unwrap());
+    let mut content = vec![0; 50_000];
+    StdRng::seed_from_u64(1).fill_bytes(&mut content);
+    let base = save_content(&node, &path, &[], content.clone()).await.unwrap();
+    content[100] ^= 1;
+    let head = save_content(&node, &path, std::slice::from_ref(&base), content).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    for site in &node.get_layout().sites {
+        let name = &site.get_owner(base.entry.storage_key).name;
+        let file_name = fixture.list_files(name).into_iter().find(|name| name.ends_with(".large"));
+        fixture.get_disk(name).mount().remove_file(&file_name.unwrap()).unwrap();
+        fixture.get_disk(name).mount().sync_directory().unwrap();
+        fixture.restart_node(name);
+    }
+    (fixture, [base, head])
+}
+
+#[tokio::test(start_paused = true)]
+async fn delta_on_a_lost_base_is_lost_before_and_after_the_purge_of_that_base() {
+    let (fixture, [base, head]) = lose_snapshot().await;
+    let node = fixture.get_node("a1");
+    let owner = node.get_layout().sites[0].get_owner(head.entry.storage_key).name.clone();
+    for lost_count in [2, 1] {
+        for _ in 0..4 {
+            sleep(Duration::from_secs(30)).await;
+            assert!(find_read_error(&fixture, &head).await.is_some());
+        }
+        assert_eq!(find_read_error(&fixture, &head).await, Some(ErrorCode::ContentLost));
+        assert_eq!(fixture.get_node(&owner).get_status().lost_count, lost_count);
+        let target = PurgeTarget::from_versions(std::slice::from_ref(&base)).unwrap();
+        node.purge_contents(&target, "ann", "").await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_an_emptied_content_store_reports_a_possible_loss_until_its_first_fetch() {
+    let fixture = start_cluster_without_spares(&["a", "b"]).await;
+    let path = FilePath::parse("depot/file").unwrap();
+    save_content(&fixture.get_node("a1"), &path, &[], b"content".to_vec()).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let layout = fixture.get_node("a1").get_layout();
+    let partition = layout.get_partition(path.get_depot());
+    let name = &layout.sites[0].get_replicas(partition)[0].name;
+    assert!(!fixture.get_node(name).has_lost_contents());
+    fixture.stop_node(name);
+    let disk = fixture.get_disk(name).mount();
+    for file_name in fixture.list_files(name).iter().filter(|name| name.starts_with("content")) {
+        disk.remove_file(file_name).unwrap();
+    }
+    disk.sync_directory().unwrap();
+    fixture.restart_node(name);
+    assert!(fixture.get_node(name).has_lost_contents());
+    sleep(Duration::from_secs(10)).await;
+    assert!(!fixture.get_node(name).has_lost_contents());
 }
 
 /// Saves one change of files with these paths and sizes.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_cluster::{Node, Settings};
+use deltastore_cluster::{Node, PurgeTarget, Settings};
 use deltastore_delta::{Chain, Encoding};
 use deltastore_model::api::{CHUNK_BYTES, Representation};
 use deltastore_model::{ContentHash, ErrorCode, FilePath, Result, Version};
@@ -299,4 +299,38 @@ async fn encoding_above_the_cache_capacity_is_kept_only_during_its_download() {
 async fn encoding_is_cached_in_a_file_only_while_the_disk_has_room_for_the_cache() {
     assert_eq!(count_computations(2 << 30, 4 << 30).await, [1, 0]);
     assert_eq!(count_computations(2 << 30, 400 << 20).await, [1, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn purged_base_that_awaits_its_erasure_is_the_base_of_no_reply() {
+    let fixture = start_cluster_with_cache(&["a", "b"], Settings::default()).await;
+    let (node, path) = (fixture.get_node("a1"), FilePath::parse("depot/file").unwrap());
+    let mut content = create_content(1)[..300_000].to_vec();
+    let base = save_content(&node, &path, &[], content.clone()).await.unwrap();
+    content[100] ^= 1;
+    let head = save_content(&node, &path, std::slice::from_ref(&base), content).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    let layout = node.get_layout();
+    let list_base_flags = async || {
+        let (mut flags, kinds) = (Vec::new(), DeltaKinds::PlainOrToken);
+        for node in layout.sites[0].nodes.iter().map(|entry| fixture.get_node(&entry.name)) {
+            let chunk = node.read_chunk(&head, Some(&base), None, 0).await.unwrap();
+            let exported = node.export_delta(&head, Some(&base), kinds).await.unwrap();
+            let streamed = node.stream_delta(&head, Some(&base), kinds).await.unwrap();
+            let has_base = chunk.representation.has_base || !chunk.ancestors.is_empty();
+            flags.extend([has_base, exported.base.is_some(), streamed.base.is_some()]);
+        }
+        flags
+    };
+    assert!(!list_base_flags().await.contains(&false));
+
+    // The owner has no space for the snapshot that replaces the delta.
+    let owner = &layout.sites[0].get_owner(head.entry.storage_key).name;
+    let disk = fixture.get_disk(owner);
+    disk.set_capacity(Some(disk.get_used_bytes() + 100_000));
+    let target = PurgeTarget::from_versions(std::slice::from_ref(&base)).unwrap();
+    node.purge_contents(&target, "ann", "").await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(fixture.get_node(owner).get_status().erased_count, 0);
+    assert!(!list_base_flags().await.contains(&true));
 }

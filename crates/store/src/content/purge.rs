@@ -49,7 +49,14 @@ impl ContentStore {
                 return Ok(());
             }
             drop(writer);
+            let has_siblings = dependants.len() > 1;
             for hash in dependants {
+                // One dependant grows by about what the erasure releases, but several may each do so.
+                if has_siblings
+                    && self.disk.get_free_bytes()? < self.options.reserved_free_bytes / 8 * 3
+                {
+                    return Err(StoreError::Full);
+                }
                 match self.use_chain(key, hash, |chain| self.rebase_content(chain, &ids)) {
                     // The dependant may need none of the damaged bytes. Its next attempt avoids them.
                     Err(StoreError::Corrupt(_)) => match self.verify_stored(key, hash) {

@@ -61,6 +61,28 @@ impl ContentStore {
         Ok(None)
     }
 
+    /// Returns whether the chain of a content needs a link that is purged, or one of `lost_hashes`.
+    pub fn has_irreparable_base(
+        &self,
+        key: StorageKey,
+        hash: ContentHash,
+        lost_hashes: &[ContentHash],
+    ) -> Result<bool> {
+        let mut entries = Vec::new();
+        match self.find_entries(key, hash, &mut entries) {
+            Err(StoreError::NotFound) => return Ok(false),
+            result => result?,
+        }
+        for id in entries.iter().filter_map(Entry::get_base_id) {
+            if lost_hashes.iter().any(|&lost| ContentId::new(key, lost) == id)
+                || self.storage.has_tombstone(id)?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     fn get_base_id(&self, key: StorageKey, hash: ContentHash) -> Result<Option<ContentId>> {
         Ok(self.storage.get_entry(ContentId::new(key, hash))?.and_then(|entry| entry.get_base_id()))
     }

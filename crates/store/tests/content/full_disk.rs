@@ -141,3 +141,20 @@ fn small_contents_are_dropped_from_a_disk_without_space() {
     let store = create_full_store(0, 2000, 0);
     (0..KEY_COUNT).for_each(|index| store.drop_key(StorageKey([index; 8])));
 }
+
+#[test]
+fn purge_of_a_shared_base_leaves_the_reserve_of_the_catalog() {
+    let store = create_full_store(0, 1_000, 2 * RESERVED_BYTES);
+    let base = create_content(100, 20_000);
+    store.insert_raw(None, &base);
+    let copies = Vec::from_iter((0..50).map(|index| [&base[..], &[index]].concat()));
+    copies.iter().for_each(|copy| drop(store.insert_raw(Some(&base), copy)));
+    let purge = || store.purge_contents(KEY, &[compute_hash(&base)]);
+    for _ in 0..3 {
+        assert!(matches!(purge(), Err(StoreError::Full)));
+        assert!(get_free_bytes(&store) > RESERVED_BYTES / 4);
+    }
+    store.disk.set_capacity(None);
+    purge().unwrap();
+    store.assert_readable(KEY, &copies);
+}
