@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::executor::Executor;
+use crate::recovery_stage::RecoveryStage;
 use crate::replica::Replica;
 use crate::rpc::{EpochObserver, Failure, Outcome, Peer, Request, Rpc, View};
 use crate::storage::StoreObserver;
@@ -159,6 +160,7 @@ impl Audit {
     }
 
     async fn audit_site(self: Arc<Self>) -> Outcome<()> {
+        let start_id = self.replica.get_start_id();
         if !self.replica.read_state().get_unready_partitions().is_empty() {
             return Err(Failure::NotReady);
         }
@@ -169,7 +171,7 @@ impl Audit {
                 peers.iter().map(|peer| self.run_pass_at(&view, peer, kind)).collect();
             join_all(passes).await.into_iter().collect::<Outcome<()>>()?;
         }
-        Ok(())
+        self.replica.advance_recovery(start_id, RecoveryStage::Recovered).await
     }
 
     /// Returns when `peer` has completed a pass that began after this call. It waits out any

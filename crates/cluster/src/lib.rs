@@ -21,6 +21,7 @@ mod node;
 mod parity;
 mod purge;
 mod purged_contents;
+mod recovery_stage;
 mod repair;
 mod replica;
 mod replication;

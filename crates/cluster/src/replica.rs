@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use deltastore_model::{Name, Partition};
 use deltastore_runtime::watch;
-use deltastore_store::Catalog;
+use deltastore_store::{Catalog, StoreError};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::executor::Executor;
+use crate::recovery_stage::RecoveryStage;
 use crate::rpc::{EpochObserver, Failure, Outcome, Request, View};
 use crate::storage::{Storage, StoreObserver};
 
@@ -31,6 +32,8 @@ pub(crate) struct ReplicaState {
     /// partitions, so it is replaced whenever that of any partition would be.
     pub generation: u64,
     pub ready_partitions: BTreeSet<Partition>,
+    /// A reply must read it before the records and votes that it describes.
+    pub recovery_stage: RecoveryStage,
 
     /// The latest start of each peer whose catch-up this node has served.
     served_starts: BTreeMap<Name, u64>,
@@ -39,12 +42,13 @@ pub(crate) struct ReplicaState {
 }
 
 impl ReplicaState {
-    fn new(view: Arc<View>, executor: &Executor) -> Self {
+    fn new(view: Arc<View>, executor: &Executor, recovery_stage: RecoveryStage) -> Self {
         Self {
             view,
             start_id: executor.generate_random(),
             generation: executor.generate_random(),
             ready_partitions: BTreeSet::new(),
+            recovery_stage,
             served_starts: BTreeMap::new(),
             log_conflicts: BTreeMap::new(),
         }
@@ -89,7 +93,7 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub fn new(executor: Arc<Executor>, catalog: Arc<Storage<Catalog>>, view: Arc<View>) -> Self {
-        let state = ReplicaState::new(view, &executor).into();
+        let state = ReplicaState::new(view, &executor, RecoveryStage::load_stage(&catalog)).into();
         Self { executor, catalog, state, changes: watch::Sender::new(()) }
     }
 
@@ -160,6 +164,23 @@ impl Replica {
         }
     }
 
+    /// Durably records that the catalog has reached `stage` in the start `start_id`.
+    pub(crate) async fn advance_recovery(
+        &self,
+        start_id: u64,
+        stage: RecoveryStage,
+    ) -> Outcome<()> {
+        if self.state.read().recovery_stage >= stage {
+            return Ok(());
+        }
+        self.check_start(start_id)?;
+        self.catalog.run_job(false, move |catalog| stage.store_stage(catalog)).await?;
+        self.catalog.sync_store().await?;
+        self.check_start(start_id)?;
+        self.state.write().recovery_stage = stage;
+        Ok(())
+    }
+
     /// Marks `partitions` ready, unless the start or the epoch of their catch-up has ended.
     pub(crate) fn mark_ready(
         &self,
@@ -191,6 +212,12 @@ impl StoreObserver for Replica {
         state.ready_partitions.clear();
         state.log_conflicts.clear();
         self.changes.send_replace(());
+    }
+
+    fn restore_state(&self) -> Result<(), StoreError> {
+        let stage = RecoveryStage::load_stage(&self.catalog);
+        self.state.write().recovery_stage = stage;
+        Ok(())
     }
 }
 

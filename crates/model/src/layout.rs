@@ -35,7 +35,7 @@ pub struct NodeEntry {
     pub url: String,
     /// The share of the site's content, in any unit that the site's nodes have in common.
     pub capacity: u32,
-    /// Whether the node may hold catalog replicas.
+    /// Without it, the node gets catalog replicas only if its site needs it to have three.
     pub holds_catalog: bool,
     pub state: NodeState,
 }
@@ -172,12 +172,17 @@ impl Site {
         matches!(self.state, SiteState::Active | SiteState::Joining)
     }
 
-    /// Returns the indexes in `nodes` of those that may get a replica.
+    /// Returns the indexes in `nodes` of those that may get a replica. A site with three active nodes
+    /// has parity and may lose one, so it gets three candidates even if fewer have `holds_catalog`.
     pub fn list_replica_candidates(&self) -> Vec<u16> {
-        let nodes = (0..).zip(&self.nodes);
-        let candidates =
-            nodes.filter(|(_, node)| node.holds_catalog && node.state == NodeState::Active);
-        candidates.map(|(index, _)| index).collect()
+        let get_node = |index: u16| &self.nodes[usize::from(index)];
+        let indexes = 0..self.nodes.len() as u16;
+        let (mut candidates, others): (Vec<_>, Vec<_>) = indexes
+            .filter(|&index| get_node(index).state == NodeState::Active)
+            .partition(|&index| get_node(index).holds_catalog);
+        let missing_count = REPLICA_COUNT.saturating_sub(candidates.len());
+        candidates.extend(others.get(..missing_count).unwrap_or_default());
+        candidates
     }
 
     /// Returns the replicas that the active nodes should hold. Rendezvous hashing makes one added
@@ -206,7 +211,8 @@ impl Site {
         self.next_replicas.is_none() && self.replicas.iter().zip(self.plan_replicas()).all(is_equal)
     }
 
-    fn get_replica_sets(&self, partition: Partition) -> impl Iterator<Item = &Vec<u16>> {
+    /// Returns the indexes in `nodes` of the current replicas of `partition`, then those of the next.
+    pub fn get_replica_sets(&self, partition: Partition) -> impl Iterator<Item = &Vec<u16>> {
         let tables = std::iter::once(&self.replicas).chain(&self.next_replicas);
         tables.filter_map(move |table| table.get(usize::from(partition)))
     }
@@ -457,6 +463,23 @@ mod tests {
 
     fn list_slot_keys() -> impl Iterator<Item = StorageKey> {
         std::iter::successors(Some(StorageKey::default()), |key| key.get_next_slot_start())
+    }
+
+    #[test]
+    fn site_of_three_nodes_has_three_replicas_even_if_fewer_hold_the_catalog() {
+        for (flags, expected) in [
+            (&[true, false][..], &[0][..]),
+            (&[true, true, false], &[0, 1, 2]),
+            (&[false, false, false, true], &[0, 1, 3]),
+            (&[false, true, true, true], &[1, 2, 3]),
+        ] {
+            let mut site = create_site(flags.iter().map(|_| 1));
+            site.nodes.iter_mut().zip(flags).for_each(|(node, flag)| node.holds_catalog = *flag);
+            for mut indexes in site.plan_replicas() {
+                indexes.sort_unstable();
+                assert_eq!(indexes, expected, "flags={flags:?}");
+            }
+        }
     }
 
     #[test]

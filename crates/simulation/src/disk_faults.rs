@@ -28,10 +28,12 @@ impl Machine {
 
 impl World {
     /// With `script_probability`, a fault is one of `site_faults`, in which the operator takes part.
+    /// With `loses_replicas`, most are those of `replica_faults`.
     pub(crate) async fn inject_disk_faults(
         self: Arc<Self>,
         end_time: Instant,
         script_probability: f64,
+        loses_replicas: bool,
     ) {
         let (mut backups, interval_max_ms) = (Backups::new(), draw_item(&[50, 1000, 4000]));
         sleep(draw_ms(500..3000)).await;
@@ -43,7 +45,9 @@ impl World {
             sleep(draw_ms(0..interval_max_ms)).await;
             let site = draw_item(&self.list_sites(|state| state == SiteState::Active));
             self.mark_disk_fault();
-            if draw_bool(script_probability) {
+            if loses_replicas && draw_bool(0.8) {
+                self.lose_site_and_replicas(&site, &backups).await;
+            } else if draw_bool(script_probability) {
                 self.run_site_script(&site, &backups).await;
             } else if draw_bool(0.1) {
                 let command = self.remove_site_or_node(&site);

@@ -17,6 +17,7 @@ use crate::branches::BRANCH_FIRST_SEED;
 use crate::depot_log::LogClient;
 use crate::process::describe_panic;
 use crate::random::{draw_bool, draw_in, draw_item, draw_ms, set_seed};
+use crate::replica_faults::REPLICA_LOSS_FIRST_SEED;
 use crate::slow_links::SLOW_LINK_FIRST_SEED;
 use crate::verdict::{self, Checker, Verdict, Violation, count_event};
 use crate::workload::{Client, Workload};
@@ -85,6 +86,10 @@ pub fn run_configured(
     Report { violation, counters, digest, virtual_time }
 }
 
+fn has_replica_losses(seed: u64) -> bool {
+    (REPLICA_LOSS_FIRST_SEED..SLOW_LINK_FIRST_SEED).contains(&seed)
+}
+
 /// Runs random clients under random faults on a random topology.
 pub fn run_seed(seed: u64) -> Report {
     set_seed(!seed);
@@ -93,7 +98,8 @@ pub fn run_seed(seed: u64) -> Report {
     let choices: &[usize] =
         if seed < BACKLOG_FIRST_SEED { &[1, 1, 1, 2, 3, 3, 3, 4, 5] } else { &[1, 1, 1, 2, 3] };
     // Otherwise few clusters would have parity at every site.
-    let node_count_min = if seed < BACKLOG_FIRST_SEED && seed % 7 == 6 { 3 } else { 1 };
+    let has_parity = has_replica_losses(seed) || seed < BACKLOG_FIRST_SEED && seed % 7 == 6;
+    let node_count_min = if has_parity { 3 } else { 1 };
     let node_counts: Vec<_> =
         (0..site_count).map(|_| draw_item(choices).max(node_count_min)).collect();
     // No simulated change has as many entries as the default needs.
@@ -121,6 +127,10 @@ pub fn run_seed(seed: u64) -> Report {
 async fn run_random_scenario(world: Arc<World>, seed: u64) {
     if seed >= BACKLOG_FIRST_SEED {
         world.prepare_backlogs().await;
+    }
+    if has_replica_losses(seed) {
+        // A site whose nodes are starting for the first time is like one that has lost its disks.
+        world.wait_until_settled().await;
     }
     // These runs are longer, so that a fault can follow a site's loss and its replacement.
     let stresses_membership = draw_bool(0.25);
@@ -173,9 +183,12 @@ async fn run_random_scenario(world: Arc<World>, seed: u64) {
     if draw_bool(0.3) {
         actors.spawn_local(world.clone().run_purges(end_time));
     }
-    if stresses_membership || draw_bool(0.7) {
+    if stresses_membership || has_replica_losses(seed) || draw_bool(0.7) {
         let script_probability = if stresses_membership { 0.8 } else { 0.2 };
-        world.clone().inject_disk_faults(end_time, script_probability).await;
+        world
+            .clone()
+            .inject_disk_faults(end_time, script_probability, has_replica_losses(seed))
+            .await;
     } else if draw_bool(0.7) {
         // The site is destroyed under load and never returns.
         sleep(end_time.saturating_duration_since(Instant::now() + draw_ms(0..2000))).await;

@@ -1,7 +1,8 @@
 //! Random seeds.
 
 use deltastore_simulation::{
-    BACKLOG_FIRST_SEED, BRANCH_FIRST_SEED, SLOW_LINK_FIRST_SEED, run_seed, run_seeds,
+    BACKLOG_FIRST_SEED, BRANCH_FIRST_SEED, REPLICA_LOSS_FIRST_SEED, SLOW_LINK_FIRST_SEED, run_seed,
+    run_seeds,
 };
 
 #[test]
@@ -27,6 +28,18 @@ fn random_seeds_with_branches_violate_no_promise() {
     });
     assert_eq!(violations, [""; 0]);
     assert!(nested_count > 30, "nested_count={nested_count}: few branches were branched");
+}
+
+#[test]
+fn random_seeds_with_a_lost_replica_at_every_site_violate_no_promise() {
+    let (mut violations, mut erasure_count) = (Vec::new(), 0);
+    run_seeds(REPLICA_LOSS_FIRST_SEED..REPLICA_LOSS_FIRST_SEED + 40, 4, |seed, report| {
+        violations.extend(report.violation.map(|violation| format!("seed {seed}: {violation}")));
+        erasure_count +=
+            report.counters.get("catalogs erased beside another site's disk fault").unwrap_or(&0);
+    });
+    assert_eq!(violations, [""; 0]);
+    assert!(erasure_count > 30, "erasure_count={erasure_count}: few replicas were lost");
 }
 
 #[test]

@@ -64,8 +64,9 @@ const ABANDONED_PROBLEM: &str = "holds data from before the cluster's last resto
 fn describe_divergence(reply: &ClusterReply, status: &StatusReply) -> String {
     let is_ready = |name: &Name| reply.find_status(name).is_some_and(StatusReply::is_ready);
     let remedy = if status.diverged_from.iter().any(is_ready) {
-        "wait until the other sites show PENDING 0 and so have its versions; then stop every node \
-         that has this line, empty its data_directory, and start it"
+        "wait until the other sites show PENDING 0; then stop every node that has this line, move \
+         its data_directory aside, and start it; keep that directory, which may have the only \
+         records of saves in branches that the other sites lack"
     } else {
         "stop the nodes of the site that was marked lost, or that stems from another backup; move \
          their data directories aside, and start them"

@@ -200,13 +200,13 @@ impl CatalogReader {
         replicas.map(list).collect::<FuturesUnordered<_>>()
     }
 
-    /// Returns the files with `prefix` on `peer`, and whether that replica was ready.
+    /// Returns the files with `prefix` on `peer`, and the state in which that replica listed them.
     pub(super) async fn list_replica(
         self: &Arc<Self>,
         peer: &Arc<Peer>,
         partition: Partition,
         prefix: &PathPrefix,
-    ) -> Outcome<(Vec<FileHeads>, bool)> {
+    ) -> Outcome<(Vec<FileHeads>, Snapshot)> {
         let view = self.rpc.get_view();
         let create_query = |after| ListQuery {
             prefix: prefix.clone(),
@@ -222,7 +222,7 @@ impl CatalogReader {
             self.restore_heads(&mut page.files, &page.omitted).await?;
             files.extend(page.files);
             if !page.has_more {
-                return Ok((files, snapshot.summaries.contains_key(&partition)));
+                return Ok((files, snapshot));
             }
             let query = create_query(files.last().map(|file| get_folded_path(file).to_owned()));
             let positions = BTreeMap::from([(partition, snapshot.position)]);

@@ -43,10 +43,11 @@ impl Request for ExportLog {
         PAGE_BYTES as u64
     }
 
-    async fn serve(self, reader: &Arc<CatalogReader>, _: &Arc<View>) -> Outcome<Self::Reply> {
+    async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let LogExportRequest { partition, start_index } = self.request;
         let history_id = reader.rpc.history.get_id();
         let Some(position) = self.position else {
+            reader.replica.check_ready(view, partition)?;
             return Ok((LogExport::default(), Some(reader.replicator.get_log_state(partition)?)));
         };
         let read = move |catalog: &Catalog| {

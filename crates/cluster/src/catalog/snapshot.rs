@@ -12,6 +12,7 @@ use super::cursor::{FeedStart, Pin};
 use super::deferred_repair::DeferredRepair;
 use super::state::CatalogReader;
 use crate::api::LastNumbers;
+use crate::recovery_stage::RecoveryStage;
 use crate::replication::ALL_TIMES_US;
 use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request, View};
 
@@ -47,6 +48,7 @@ pub(crate) struct Snapshot {
     /// The ready partitions, with their summaries at `position` unless they were changing or
     /// need a repair.
     pub(super) summaries: BTreeMap<Partition, Option<StateSummary>>,
+    pub(super) recovery_stage: RecoveryStage,
     deferred_repairs: Vec<DeferredRepair>,
     /// The last changes up to `position`, if there is only one ready partition.
     pub(super) recent_ids: Vec<ChangeId>,
@@ -61,6 +63,7 @@ impl Request for GetSnapshot {
 
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Snapshot> {
         let (Self { mut partitions, depot }, start_id) = (self, reader.replica.get_start_id());
+        let recovery_stage = reader.replica.read_state().recovery_stage;
         partitions.retain(|&partition| reader.replica.check_ready(view, partition).is_ok());
         let last_number = reader.catalog.access_store(|catalog: &Catalog| {
             depot.map_or(Ok(None), |depot| catalog.find_numbered_change(&depot, NumberQuery::Last))
@@ -84,7 +87,14 @@ impl Request for GetSnapshot {
             (partition, is_valid.then(|| summary.copied().unwrap_or_default()))
         };
         let summaries = partitions.into_iter().map(summarize).collect();
-        Ok(Snapshot { position, summaries, deferred_repairs, recent_ids, last_number })
+        Ok(Snapshot {
+            position,
+            summaries,
+            recovery_stage,
+            deferred_repairs,
+            recent_ids,
+            last_number,
+        })
     }
 }
 

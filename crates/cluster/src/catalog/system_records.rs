@@ -13,8 +13,10 @@ use futures::future::{FutureExt, select_ok};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::sleep;
 
+use super::snapshot::Snapshot;
 use super::state::CatalogReader;
 use crate::api::ListRequest;
+use crate::recovery_stage::has_covering_quorum;
 use crate::rpc::{Failure, Peer, View};
 
 /// How long a replica is awaited while its transfer makes no progress.
@@ -40,13 +42,22 @@ pub struct MergedRecords {
     pub missing_nodes: Option<UnconfirmedNodes>,
 }
 
+/// The state of each replica that has answered.
+type Snapshots = BTreeMap<Name, Snapshot>;
+
+fn is_ready(snapshots: &Snapshots, name: &Name, partition: Partition) -> bool {
+    snapshots.get(name).is_some_and(|snapshot| snapshot.summaries.contains_key(&partition))
+}
+
 impl RecordCoverage {
-    /// `readiness` has an entry for each replica of `partition` that has answered.
-    fn is_met(&self, view: &View, partition: Partition, readiness: &BTreeMap<Name, bool>) -> bool {
-        let has_quorum =
-            |site: &Site| site.has_quorum(partition, |name| readiness.contains_key(name));
+    fn is_met(&self, view: &View, partition: Partition, snapshots: &Snapshots) -> bool {
+        let get_stage = |name: &Name| {
+            let stage = snapshots.get(name)?.recovery_stage;
+            Some(stage.adjust_for_readiness(is_ready(snapshots, name, partition)))
+        };
+        let has_quorum = |site: &Site| has_covering_quorum(site, partition, get_stage);
         let has_ready_quorum =
-            |site: &Site| site.has_quorum(partition, |name| readiness.get(name) == Some(&true));
+            |site: &Site| site.has_quorum(partition, |name| is_ready(snapshots, name, partition));
         match self {
             Self::Confirmed => {
                 let others = Vec::from_iter(view.get_other_active_sites());
@@ -84,19 +95,19 @@ impl CatalogReader {
         };
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
         let mut lists = FuturesUnordered::from_iter(replicas.map(list));
-        let (mut files, mut readiness) = (Vec::new(), BTreeMap::new());
+        let (mut files, mut snapshots) = (Vec::new(), BTreeMap::new());
         while let Some((name, outcome)) = lists.next().await {
-            let Some(Ok((list, is_ready))) = outcome else { continue };
+            let Some(Ok((list, snapshot))) = outcome else { continue };
             files.extend(list);
-            readiness.insert(name, is_ready);
-            if coverage.is_met(&view, partition, &readiness) {
+            snapshots.insert(name, snapshot);
+            if coverage.is_met(&view, partition, &snapshots) {
                 return MergedRecords { files, missing_nodes: None };
             }
         }
         let mut missing_nodes = UnconfirmedNodes::new();
         for site in view.get_source_sites() {
             for node in site.get_replicas(partition) {
-                if readiness.get(&node.name) != Some(&true) {
+                if !is_ready(&snapshots, &node.name, partition) {
                     missing_nodes.entry(site.name.clone()).or_default().push(node.name.clone());
                 }
             }

@@ -64,6 +64,7 @@ impl Request for CastVote {
     async fn serve(self, consensus: &Arc<Consensus>, view: &Arc<View>) -> Outcome<Self::Reply> {
         consensus.layout_file.store_epoch(view).await?;
         let start_id = consensus.replica.get_start_id();
+        let recovery_stage = consensus.replica.read_state().recovery_stage;
         let (is_in_favor, acceptor, written) = {
             let mut state = consensus.lock_state(view)?;
             let is_in_favor = state.acceptor.apply_motion(self.0);
@@ -76,6 +77,7 @@ impl Request for CastVote {
         Ok(Vote {
             generation: state.generation,
             ready_partitions: state.ready_partitions.clone(),
+            recovery_stage,
             time_us: consensus.executor.get_time_us(),
             objection: (!is_in_favor).then_some(acceptor.promised),
             state: acceptor,

@@ -18,6 +18,7 @@ use super::acceptor::Ballot;
 use super::clock::{ClockSample, count_clocks_before, estimate_time_us};
 use super::rule::VotingRule;
 use crate::executor::Executor;
+use crate::recovery_stage::RecoveryStage;
 use crate::rpc::{Failure, Outcome, Peer, Replies, Request, Rpc, View};
 
 /// A motion is sent again if it lacks only the voters' current generations.
@@ -28,6 +29,7 @@ const ATTEMPT_COUNT_MAX: usize = 4;
 pub(crate) struct Vote<S> {
     pub generation: u64,
     pub ready_partitions: BTreeSet<Partition>,
+    pub recovery_stage: RecoveryStage,
     pub time_us: u64,
     /// The higher ballot that the voter has promised, if it is against the motion.
     pub objection: Option<Ballot>,
@@ -113,12 +115,13 @@ impl Proposer {
         let groups = view.group_by_replica(rule.sites.iter().copied(), &rule.partitions);
         let is_met = |votes: &Replies<Vote<S>>, generations: Option<&BTreeMap<Name, u64>>| {
             rule.is_met(|name, partition| {
-                votes.iter().any(|(peer, vote)| {
-                    peer.name == *name
-                        && generations.is_none_or(|known| known.get(name) == Some(&vote.generation))
-                        && (!rule.needs_ready(name) || vote.ready_partitions.contains(&partition))
-                        && vote.objection.is_none()
-                })
+                let (_, vote) = votes.iter().find(|(peer, _)| peer.name == *name)?;
+                let is_ready = vote.ready_partitions.contains(&partition);
+                let is_counted = generations
+                    .is_none_or(|known| known.get(name) == Some(&vote.generation))
+                    && (is_ready || !rule.needs_ready(name))
+                    && vote.objection.is_none();
+                is_counted.then(|| vote.recovery_stage.adjust_for_readiness(is_ready))
             })
         };
         let has_objection =

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use deltastore_model::{Layout, Name, Partition, Site, SiteState};
 
+use crate::recovery_stage::{RecoveryStage, has_covering_quorum};
 use crate::rpc::{Health, View};
 
 /// Its replicas are the acceptors of layouts.
@@ -88,11 +89,15 @@ impl<'a> VotingRule<'a> {
         }
     }
 
-    pub(super) fn is_met(&self, has_voted: impl Fn(&Name, Partition) -> bool) -> bool {
+    /// `get_voter_stage` has a value for each replica whose vote counts.
+    pub(super) fn is_met(
+        &self,
+        get_voter_stage: impl Fn(&Name, Partition) -> Option<RecoveryStage>,
+    ) -> bool {
         let has_quorums = |site: &&&Site| {
             self.partitions
                 .iter()
-                .all(|&index| site.has_quorum(index, |name| has_voted(name, index)))
+                .all(|&index| has_covering_quorum(site, index, |name| get_voter_stage(name, index)))
         };
         self.sites.iter().filter(has_quorums).count() >= self.site_count
     }
@@ -100,7 +105,7 @@ impl<'a> VotingRule<'a> {
     /// Returns whether the voters that are not known to be down could meet the rule.
     pub fn is_reachable(&self, view: &View) -> bool {
         self.is_met(|name, _| {
-            view.find_peer(name).is_some_and(|peer| peer.get_health() != Health::Down)
+            (view.find_peer(name)?.get_health() != Health::Down).then_some(RecoveryStage::Recovered)
         })
     }
 }

@@ -6,3 +6,5 @@ mod plan;
 mod rebalance;
 
 pub(crate) use driver::{IsDrained, MeasureLoad, Membership, MembershipWorker};
+#[cfg(test)]
+pub(crate) use plan::tests::create_node;

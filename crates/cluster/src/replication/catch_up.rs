@@ -13,31 +13,30 @@ use futures::future::join_all;
 use super::copy::Sources;
 use super::reconcile::Roots;
 use super::state::Replicator;
+use crate::recovery_stage::{RecoveryStage, has_covering_quorum};
+use crate::replica::Replica;
 use crate::rpc::{Failure, Outcome, Peer, Ping, Replies, View};
 use crate::worker::{Worker, WorkerState};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// The sites that must each contribute a quorum, and whether its members must be ready.
+/// The sites that must each contribute a quorum.
 struct CoveringRule<'a> {
     sites: Vec<&'a Site>,
-    needs_ready: bool,
+    /// If set, this replica is a member, and the members need not be ready.
+    own_stage: Option<RecoveryStage>,
 }
 
-impl CoveringRule<'_> {
-    /// A quorum of ready replicas other than this one at `site`, which is this node's.
-    fn create_local(site: &Site) -> CoveringRule<'_> {
-        CoveringRule { sites: vec![site], needs_ready: true }
+impl<'a> CoveringRule<'a> {
+    /// A quorum of ready replicas other than this one at each of `sites`.
+    fn create_ready(sites: impl IntoIterator<Item = &'a Site>) -> Self {
+        Self { sites: sites.into_iter().collect(), own_stage: None }
     }
 
-    /// A quorum, ready or not, at every other site that is not marked lost. Without another active
-    /// site, a record may be at this site alone, so this site contributes too.
-    fn create_remote(view: &View) -> CoveringRule<'_> {
-        let skipped_count = usize::from(view.get_other_active_sites().next().is_some());
-        CoveringRule {
-            sites: view.get_source_sites().skip(skipped_count).collect(),
-            needs_ready: false,
-        }
+    /// A covering quorum, ready or not, at each of `sites`.
+    fn create_unready(sites: impl IntoIterator<Item = &'a Site>, replica: &Replica) -> Self {
+        let own_stage = Some(replica.read_state().recovery_stage);
+        Self { sites: sites.into_iter().collect(), own_stage }
     }
 
     /// Returns the members of a covering set of `partition` among `replies`, if there is one.
@@ -50,15 +49,18 @@ impl CoveringRule<'_> {
         let mut indexes = Vec::new();
         for site in &self.sites {
             let has_quorum = |indexes: &[usize]| {
-                site.has_quorum(partition, |name| {
-                    (*name == view.name && !self.needs_ready)
-                        || indexes.iter().any(|&index| replies[index].0.name == *name)
+                has_covering_quorum(site, partition, |name| {
+                    let mut members = indexes.iter().map(|&index| &replies[index]);
+                    match members.find(|(peer, _)| peer.name == *name) {
+                        Some((_, roots)) => Some(roots.get_recovery_stage(partition)),
+                        None => self.own_stage.filter(|_| *name == view.name),
+                    }
                 })
             };
             let mut candidates = (0..replies.len()).filter(|&index| {
                 let (peer, roots) = &replies[index];
                 site.is_replica(partition, &peer.name)
-                    && (!self.needs_ready || roots.is_ready(partition))
+                    && (self.own_stage.is_some() || roots.is_ready(partition))
             });
             while !has_quorum(&indexes) {
                 indexes.push(candidates.next()?);
@@ -91,14 +93,24 @@ impl Replicator {
         if site.next_replicas.is_some() && self.consensus.check_latest_epoch(view).await.is_ok() {
             site.next_replicas = None;
         }
-        // Other sites have none of an abandoned history's records, which only a backup can read.
-        let last_rule = match is_abandoned {
-            true => CoveringRule { sites: vec![&site], needs_ready: false },
-            false => CoveringRule::create_remote(view),
-        };
-        for rule in [CoveringRule::create_local(&site), last_rule] {
+        let mut last_rules = Vec::new();
+        if is_abandoned {
+            // Other sites have none of an abandoned history's records, which only a backup can read.
+            last_rules.push(CoveringRule::create_unready([&site], &self.replica));
+        } else {
+            // A record is at two sites. Ready ones have lost nothing, so this site is not needed.
+            if view.get_other_active_sites().next().is_some() {
+                last_rules.push(CoveringRule::create_ready(view.get_source_sites().skip(1)));
+            }
+            last_rules.push(CoveringRule::create_unready(view.get_source_sites(), &self.replica));
+        }
+        for rules in [vec![CoveringRule::create_ready([&site])], last_rules] {
             let covered =
-                self.reconcile_with(view, start_id, &rule, &partitions, &mut blocked_on).await?;
+                self.reconcile_with(view, start_id, &rules, &partitions, &mut blocked_on).await?;
+            if covered.len() == partitions.len() {
+                // A replica on a full disk must still become ready. Its audit stores a later stage.
+                let _ = self.replica.advance_recovery(start_id, RecoveryStage::CaughtUp).await;
+            }
             if !covered.is_empty() {
                 self.replica.mark_ready(view, start_id, &covered)?;
                 covered.iter().for_each(|&partition| self.logs.mark_changed(partition));
@@ -112,16 +124,36 @@ impl Replicator {
         Err(Failure::NotReady)
     }
 
-    /// Reconciles all of this node's partitions with a quorum, ready or not, of every active site.
+    /// Ends the stage `CaughtUp` once no covering quorum of this site depends on it. Until then, this
+    /// replica and an emptied one pass for a site that has lost several nodes.
+    async fn complete_recovery(self: &Arc<Self>, view: &Arc<View>, start_id: u64) -> Outcome<()> {
+        if self.replica.read_state().recovery_stage != RecoveryStage::CaughtUp {
+            return Ok(());
+        }
+        let (site, partitions) = (view.get_site(), view.get_own_partitions());
+        let read_stage = |peer: Arc<Peer>| async move {
+            let stage = self.get_roots(view, &peer, Vec::new(), None).await?.recovery_stage;
+            (stage > RecoveryStage::Emptied).then_some(()).ok_or(Failure::NotReady)
+        };
+        let has_quorums = |replies: &Replies<()>| {
+            let has_caught_up = |name: &Name| replies.iter().any(|(peer, ())| peer.name == *name);
+            partitions.iter().all(|&partition| site.has_quorum(partition, has_caught_up))
+        };
+        let peers = view.get_peers(view.group_by_replica([site], &partitions).keys());
+        self.rpc.gather_replies(peers, read_stage, has_quorums).await?;
+        self.replica.advance_recovery(start_id, RecoveryStage::Recovered).await
+    }
+
+    /// Reconciles all of this node's partitions with a covering quorum of every active site.
     pub(crate) async fn reconcile_with_all_sites(self: Arc<Self>) -> Outcome<()> {
         let (view, start_id) = {
             let state = self.replica.read_state();
             (state.view.clone(), state.start_id)
         };
         let partitions = view.get_own_partitions();
-        let rule = CoveringRule { sites: view.get_active_sites().collect(), needs_ready: false };
+        let rules = [CoveringRule::create_unready(view.get_active_sites(), &self.replica)];
         let covered =
-            self.reconcile_with(&view, start_id, &rule, &partitions, &mut BTreeSet::new()).await?;
+            self.reconcile_with(&view, start_id, &rules, &partitions, &mut BTreeSet::new()).await?;
         if covered.len() < partitions.len() {
             return Err(Failure::NotReady);
         }
@@ -145,38 +177,42 @@ impl Replicator {
         join_all(view.get_peers(groups.keys()).into_iter().map(pull)).await;
     }
 
-    /// Durably reconciles those of `partitions` for which `rule` can be met, and returns them.
-    /// Adds the peers that were of no use to `blocked_on`.
+    /// Durably reconciles those of `partitions` for which one of `rules` can be met, and returns
+    /// them. Adds the peers that were of no use to `blocked_on`.
     async fn reconcile_with(
         self: &Arc<Self>,
         view: &Arc<View>,
         start_id: u64,
-        rule: &CoveringRule<'_>,
+        rules: &[CoveringRule<'_>],
         partitions: &[Partition],
         blocked_on: &mut BTreeSet<Name>,
     ) -> Outcome<Vec<Partition>> {
-        let mut groups = view.group_by_replica(rule.sites.iter().copied(), partitions);
+        // The last rule has the sites of the others, and accepts the most replies.
+        let last_rule = rules.last().expect("there is a rule");
+        let mut groups = view.group_by_replica(last_rule.sites.iter().copied(), partitions);
         groups.remove(&self.rpc.name);
         let open = |peer: Arc<Peer>| {
             let partitions = groups[&peer.name].clone();
             async move { self.get_roots(view, &peer, partitions, Some(start_id)).await }
         };
+        let select_sources = |partition, replies: &Replies<Roots>| {
+            rules.iter().find_map(|rule| rule.select_sources(view, partition, replies))
+        };
         let is_sufficient = |replies: &Replies<Roots>| {
-            partitions.iter().all(|&index| rule.select_sources(view, index, replies).is_some())
+            partitions.iter().all(|&index| select_sources(index, replies).is_some())
         };
         let replies =
             self.rpc.gather_replies(view.get_peers(groups.keys()), open, is_sufficient).await;
         // Insufficient replies may still cover some of the partitions.
         let replies = replies.unwrap_or_else(|insufficient| insufficient.0);
         for (peer, roots) in &replies {
-            if !rule.needs_ready || roots.unready_partitions.is_empty() {
+            if last_rule.own_stage.is_some() || roots.unready_partitions.is_empty() {
                 groups.remove(&peer.name);
             }
         }
         blocked_on.extend(groups.into_keys());
 
-        let select =
-            |&index: &Partition| Some((index, rule.select_sources(view, index, &replies)?));
+        let select = |&index: &Partition| Some((index, select_sources(index, &replies)?));
         let sources: Sources = partitions.iter().filter_map(select).collect();
         if sources.is_empty() {
             return Ok(Vec::new());
@@ -221,7 +257,13 @@ impl Worker for CatchUpWorker {
         };
         if partitions.is_empty() {
             self.replicator.blocked_on.lock().clear();
-            return Ok(WorkerState::Idle);
+            return tokio::select! {
+                biased;
+                outcome = self.replicator.complete_recovery(&view, start_id) => {
+                    outcome.map(|()| WorkerState::Idle)
+                }
+                _ = self.changes.changed() => Ok(WorkerState::Busy),
+            };
         }
         self.replicator.catch_up(&view, start_id, partitions).await?;
         tracing::info!("all replicas are ready");

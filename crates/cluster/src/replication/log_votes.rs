@@ -168,11 +168,14 @@ impl Replicator {
         objection: Option<Ballot>,
         state: S,
     ) -> Outcome<Vote<S>> {
-        let generation = self.replica.read_state().generation;
+        let (generation, recovery_stage) = {
+            let state = self.replica.read_state();
+            (state.generation, state.recovery_stage)
+        };
         self.replica.check_ready(view, partition)?;
         self.replica.check_start(start_id)?;
         let (ready_partitions, time_us) = ([partition].into(), self.executor.get_time_us());
-        Ok(Vote { generation, ready_partitions, time_us, objection, state })
+        Ok(Vote { generation, ready_partitions, recovery_stage, time_us, objection, state })
     }
 
     /// An accepted suffix whose base or changes were lost to damage is lost with them.

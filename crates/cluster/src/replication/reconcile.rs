@@ -21,6 +21,7 @@ use super::ancestry::{FetchChanges, MissingBranch, Orphans};
 use super::log_votes::LogState;
 use super::state::Replicator;
 use crate::consensus::Acceptor;
+use crate::recovery_stage::RecoveryStage;
 use crate::rpc::{Failure, Outcome, Peer, Request, View, compute_encoded_size, encode_value};
 
 pub(crate) const ALL_TIMES_US: Range<u64> = 0..u64::MAX;
@@ -52,6 +53,7 @@ pub(crate) struct GetRoots {
 pub(crate) struct Roots {
     pub(super) start_id: u64,
     pub unready_partitions: Vec<Partition>,
+    pub(super) recovery_stage: RecoveryStage,
     /// The summaries of the non-empty partitions, or none if the digests are equal.
     summaries: Vec<(Partition, Summary)>,
     /// The heads of the non-empty depot logs, or none if the digests are equal.
@@ -69,6 +71,10 @@ impl Roots {
         !self.unready_partitions.contains(&partition)
     }
 
+    pub(super) fn get_recovery_stage(&self, partition: Partition) -> RecoveryStage {
+        self.recovery_stage.adjust_for_readiness(self.is_ready(partition))
+    }
+
     /// Returns the number of changes in `partition`, or 0 if the caller holds the same ones.
     pub fn get_change_count(&self, partition: Partition) -> u64 {
         let found = self.summaries.iter().find(|(index, _)| *index == partition);
@@ -84,17 +90,18 @@ impl Request for GetRoots {
     async fn serve(self, replicator: &Arc<Replicator>, view: &Arc<View>) -> Outcome<Roots> {
         let (mut acceptor, mut log_states) = (None, BTreeMap::new());
         let start_id = replicator.replica.get_start_id();
+        let mut unready_partitions = self.partitions.clone();
+        let recovery_stage = {
+            let state = replicator.replica.read_state();
+            unready_partitions.retain(|partition| !state.ready_partitions.contains(partition));
+            state.recovery_stage
+        };
         if let Some((name, peer_start_id)) = self.catch_up {
             replicator.replica.record_catch_up(view, name, peer_start_id)?;
             acceptor = Some(replicator.consensus.get_acceptor(view)?);
             log_states = replicator.list_log_states(&self.partitions)?;
         }
-        let mut unready_partitions = self.partitions.clone();
-        {
-            let state = replicator.replica.read_state();
-            state.view.check_epoch(view)?;
-            unready_partitions.retain(|partition| !state.ready_partitions.contains(partition));
-        }
+        replicator.replica.read_state().view.check_epoch(view)?;
         let partitions = &self.partitions;
         let own =
             (replicator.summarize_partitions(partitions)?, replicator.list_log_heads(partitions)?);
@@ -111,6 +118,7 @@ impl Request for GetRoots {
         Ok(Roots {
             start_id,
             unready_partitions,
+            recovery_stage,
             summaries,
             log_heads,
             branch_heads,

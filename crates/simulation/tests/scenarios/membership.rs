@@ -333,8 +333,3 @@ fn survivors_fetch_the_only_copy_of_a_content_from_a_running_lost_site() {
         world.read_version(&world.get_machine("b1"), version.id).await.unwrap();
     });
 }
-
-async fn wait_until_ready(world: &World, nodes: &[&str]) {
-    let find_unready = || nodes.iter().find(|node| !world.get_machine(node).is_ready());
-    world.wait_until_clear(|| find_unready().map(|node| format!("node={node} is not ready"))).await;
-}

@@ -1,5 +1,7 @@
 //! What a quorum of one site answers while its replicas differ.
 
+mod emptied_replicas;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use deltastore_model::{ErrorCode, FilePath, Name, Partition};

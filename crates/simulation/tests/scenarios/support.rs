@@ -197,3 +197,8 @@ pub fn count_wan_bytes(world: &World, sites: &[&str]) -> usize {
         .map(|status| status.wan_bytes_sent as usize)
         .sum()
 }
+
+pub async fn wait_until_ready(world: &World, nodes: &[&str]) {
+    let find_unready = || nodes.iter().find(|node| !world.get_machine(node).is_ready());
+    world.wait_until_clear(|| find_unready().map(|node| format!("node={node} is not ready"))).await;
+}
