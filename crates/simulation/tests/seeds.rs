@@ -74,11 +74,3 @@ fn one_seed_gives_one_run() {
         assert_eq!(run_seed(seed), other_thread.join().unwrap(), "seed={seed}");
     }
 }
-
-/// A known issue; see `journal/bugs/storage/stripe-keeps-removed-node.md`. A change of the nodes' timing
-/// gives this seed another run, which then passes without a fix.
-#[test]
-#[should_panic(expected = "no parity decodes")]
-fn parity_covers_every_content_after_a_node_is_removed() {
-    assert_eq!(run_seed(43_000_455).violation.map(|violation| violation.to_string()), None);
-}

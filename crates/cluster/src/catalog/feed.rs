@@ -25,6 +25,7 @@ struct FeedCursor {
     after: Pin,
     /// The state that the remaining pages of one round describe.
     as_of: Option<LogPosition>,
+    /// With `as_of`, the feed can continue at them only after the last page of that round.
     alternatives: Vec<Pin>,
     /// See `FeedOffset`.
     folded_path: String,
@@ -130,15 +131,17 @@ impl CatalogReader {
         let (mut starts, mut as_of, folded_path) = self.decode_feed_cursor(prefix, cursor)?;
         let partition = self.rpc.get_view().layout.get_partition(depot);
         let deadline = Instant::now() + REQUEST_TIMEOUT;
-        while let [first, ..] = &starts[..] {
+        while !starts.is_empty() {
             let names = &Vec::from_iter(starts.iter().map(|start| start.node.clone()));
             let pin_replica = |_| self.pin_replica(partition, FeedScope { prefix, names });
             let pin = match as_of.take() {
-                Some(position) => Pin::new(&first.node, position),
+                Some(position) => {
+                    Pin { alternatives: starts.split_off(1), ..Pin::new(&names[0], position) }
+                }
                 None => retry_until(deadline, pin_replica).await?,
             };
             let Some(index) = names.iter().position(|name| *name == pin.node) else { break };
-            let Pin { node, position: as_of, mut alternatives, last_numbers } = pin;
+            let Pin { node, position: as_of, alternatives, last_numbers } = pin;
             let FeedStart { position: after, required_sequence, .. } = starts.remove(index);
             let (paths, folded_path) = (paths.clone(), folded_path.clone());
             let request =
@@ -152,7 +155,6 @@ impl CatalogReader {
             };
             run_until(deadline, self.restore_heads(&mut files, &omitted)).await?;
             let has_more = sequence < as_of.sequence;
-            alternatives.retain(|_| !has_more);
             let after = Pin { alternatives, ..Pin::new(&node, LogPosition { sequence, ..as_of }) };
             let as_of = has_more.then_some(as_of);
             let cursor = self.encode_feed_cursor(prefix, &after, as_of, folded_path);
