@@ -14,7 +14,7 @@ pass: before the executor writes a file, and before a change is sent. A command 
 | `edit`, `lock`, `unlock` | without waiting for a number | a newer mark outlasts the record | |
 | `shelve`, `tag create` | yes | | |
 | `sync` | yes | abandons it | tracked |
-| `mv`, `cp`, `rm`, `restore`, `undo`, `cherry-pick`, `unshelve`, `merge` | yes | refused if it is visible, else abandons it | tracked |
+| `mv`, `cp`, `rm`, `restore`, `undo`, `cherry-pick`, `unshelve`, `merge` | yes | abandons it if a majority of the sites lacks it, else refused | tracked |
 | `revert`, `sync --exact`, `--force`, `merge --abort` | yes | abandons it, also without a write | tracked |
 | `save`, `resolve` | yes, or sends it again | abandons it, also to send another | only `save` stores its files, and all of them |
 | `switch` | yes | refused | refused |
@@ -28,7 +28,8 @@ A write counts as a change only if the file keeps the parent that the save start
 - **Repair at the record**: move the sources of later renames, detach reverted entries. That is one case for each pair again, and a rename of a pending rename needs yet another.
 - **Always refuse.** After Ctrl-C of an upload, the save never arrives, and `mv` would be refused until the user completes or reverts a save that was cancelled on purpose.
 - **Always abandon.** During an outage the save is nearly always stored later, so `mv` would give a conflict with the user's own version.
-- **Chosen:** refuse while the site shows the save, since it then only waits for its number; otherwise abandon it. `--no-lock` sends no request, so it abandons.
+- **Refuse only while the site shows the save.** That was a wrong guess: a site that reaches no other does not show the save, and still stores it later.
+- **Chosen:** abandon it if the site has read the log of a majority and still lacks it; otherwise refuse. A move by another program always works, since the record then finds a missing file.
 - **Let `resolve` merge a colleague's version into a file of an unsaved merge.** It needs a second kind of unsaved result in one file. `save` already keeps both as heads, so `resolve` refuses and names that.
 - **Keep several pending saves.** A save of other files would then not abandon the first. It changes the state's format, for a conflict that loses nothing.
 

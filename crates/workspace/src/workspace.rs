@@ -9,7 +9,7 @@ use std::{fs, io};
 use deltastore_client::{Activity, Error, Result, create_idempotency_key, normalize_prefix};
 
 use crate::commands::executor::recovery::recover_writes;
-use crate::commands::gate::{Admission, Command, check_command};
+use crate::commands::gate::{Command, Rules, check_command};
 use crate::commands::lock_holder::{
     create_initial_holder, create_unique_holder, forget_copied_locks, update_holder_root,
 };
@@ -40,8 +40,8 @@ pub struct Workspace {
     /// Whether this is a snapshot of a workspace that is read-only or has a running command. It
     /// changes nothing.
     pub(crate) is_snapshot: bool,
-    /// `None` until a command has passed the gate.
-    pub(crate) admission: Option<Admission>,
+    /// Those of the command that has passed the gate.
+    pub(crate) rules: Option<Rules>,
     pub(crate) warnings: Vec<String>,
     _lock: Option<File>,
 }
@@ -219,8 +219,8 @@ impl Workspace {
             root: format_root(files.get_root()),
             suffix: String::new(),
         });
-        let (is_snapshot, admission, warnings, _lock) = Default::default();
-        Ok(Self { prefix, state, files, cache, holder, is_snapshot, admission, warnings, _lock })
+        let (is_snapshot, rules, warnings, _lock) = Default::default();
+        Ok(Self { prefix, state, files, cache, holder, is_snapshot, rules, warnings, _lock })
     }
 
     /// Returns the warnings about the unfinished operations that commands have abandoned, even failed ones.

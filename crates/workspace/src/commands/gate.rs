@@ -13,7 +13,7 @@ use deltastore_client::{Error, Result};
 use deltastore_model::{VersionId, fold_path};
 
 use crate::commands::gate::pending_save::{
-    Lookup, abandon_save, create_save_refusal, record_stored_save,
+    Lookup, abandon_save, create_save_refusal, is_absent, record_stored_save,
 };
 use crate::paths::quote_argument;
 use crate::remote::depot::Depot;
@@ -52,9 +52,9 @@ pub enum Command<'a> {
 enum SaveRule {
     /// The command is refused.
     Refuse,
-    /// A visible save only waits for its number, so the command is refused. Any other may never arrive,
-    /// and is abandoned.
-    RefuseIfVisible,
+    /// It is abandoned if a majority of the sites lacks it, as after a cancelled upload. During an outage
+    /// it is usually stored later, so the command is refused.
+    AbandonIfAbsent,
     Abandon,
 }
 
@@ -71,7 +71,7 @@ enum MergeRule {
 }
 
 #[derive(Clone, Copy)]
-struct Rules {
+pub struct Rules {
     lookup: Lookup,
     save: SaveRule,
     merge: MergeRule,
@@ -91,9 +91,9 @@ impl<'a> Command<'a> {
             Self::Mark => (L::Poll, S::Abandon, M::Preserve, false),
             Self::Export => (L::Wait, S::Refuse, M::Preserve, false),
             Self::Sync => (L::Wait, S::Abandon, M::Preserve, false),
-            Self::Modify => (L::Wait, S::RefuseIfVisible, M::Preserve, false),
+            Self::Modify => (L::Wait, S::AbandonIfAbsent, M::Preserve, false),
             Self::Discard(_) => (L::Wait, S::Abandon, M::Preserve, false),
-            Self::ResolveMerge => (L::Wait, S::RefuseIfVisible, M::Rewrite, false),
+            Self::ResolveMerge => (L::Wait, S::AbandonIfAbsent, M::Rewrite, false),
             Self::AbortMerge => (L::Wait, S::Abandon, M::Rewrite, false),
             Self::Save => (L::Skip, S::Abandon, M::Store, false),
             Self::ResolveHeads => (L::Skip, S::Abandon, M::Preserve, false),
@@ -112,16 +112,8 @@ impl<'a> Command<'a> {
     }
 }
 
-/// The rules of the running command.
-#[derive(Clone, Copy)]
-pub struct Admission {
-    rules: Rules,
-    /// Whether the lookup has found the pending save without a number.
-    is_save_visible: bool,
-}
-
-fn get_admission(workspace: &Workspace) -> Admission {
-    workspace.admission.expect("a command calls admit_command before it changes a file")
+fn get_admitted_rules(workspace: &Workspace) -> Rules {
+    workspace.rules.expect("a command calls admit_command before it changes a file")
 }
 
 /// The part of `admit_command` that changes nothing, which is all of it for `Command::Inspect`.
@@ -147,11 +139,10 @@ pub async fn admit_command(
 ) -> Result<()> {
     check_command(workspace, command)?;
     let rules = command.get_rules();
-    let is_save_visible = match depot {
-        Some(depot) => record_stored_save(workspace, depot, rules.lookup).await?,
-        None => false,
-    };
-    workspace.admission = Some(Admission { rules, is_save_visible });
+    workspace.rules = Some(rules);
+    if let Some(depot) = depot {
+        record_stored_save(workspace, depot, rules.lookup).await?;
+    }
     if let Some(save) = workspace.state.get_setting(setting::PENDING_SAVE)?
         && command.affects_save(&save)
     {
@@ -174,12 +165,14 @@ async fn apply_save_rule(
     save: &PendingSave,
     entry: Option<&PendingEntry>,
 ) -> Result<()> {
-    let Admission { rules, is_save_visible } = get_admission(workspace);
-    match (rules.save, is_save_visible) {
-        (SaveRule::Refuse, _) | (SaveRule::RefuseIfVisible, true) => {
-            Err(create_save_refusal(save, entry))
-        }
-        _ => abandon_save(workspace, depot, save).await,
+    let may_abandon = match (get_admitted_rules(workspace).save, depot) {
+        (SaveRule::Abandon, _) => true,
+        (SaveRule::AbandonIfAbsent, Some(depot)) => is_absent(depot, save).await,
+        _ => false,
+    };
+    match may_abandon {
+        true => abandon_save(workspace, depot, save).await,
+        false => Err(create_save_refusal(save, entry)),
     }
 }
 
@@ -192,7 +185,7 @@ pub async fn admit_changes(
     depot: Option<&Depot<'_>>,
     targets: impl Iterator<Item = (&str, Option<VersionId>)>,
 ) -> Result<()> {
-    get_admission(workspace);
+    get_admitted_rules(workspace);
     let Some(save) = workspace.state.get_setting(setting::PENDING_SAVE)? else { return Ok(()) };
     let targets = HashSet::<_>::from_iter(targets);
     let is_changed =
@@ -230,7 +223,7 @@ pub async fn admit_save(
     report: &mut SaveReport,
 ) -> Result<bool> {
     let refusal_count = report.refused.len();
-    if get_admission(workspace).rules.merge != MergeRule::Store {
+    if get_admitted_rules(workspace).merge != MergeRule::Store {
         refuse_partial_merge(workspace, save.list_keys(), report)?;
     }
     if report.refused.len() > refusal_count {

@@ -83,19 +83,19 @@ async fn poll_number(depot: &Depot<'_>, change: ChangeId) -> Result<bool> {
     Ok(limit_wait(depot.send_poll(&request)).await?.numbered.contains(&change))
 }
 
-/// Records the pending save if it has a number. Returns whether it stays pending although it is visible.
+/// Records the pending save if it has a number.
 pub async fn record_stored_save(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
     lookup: Lookup,
-) -> Result<bool> {
-    let Some(save) = workspace.state.get_setting(setting::PENDING_SAVE)? else { return Ok(false) };
+) -> Result<()> {
+    let Some(save) = workspace.state.get_setting(setting::PENDING_SAVE)? else { return Ok(()) };
     let found = match lookup {
         Lookup::Skip => Ok(None),
         Lookup::Poll => limit_wait(find_visible_versions(depot, &save)).await,
         Lookup::Wait => find_visible_versions(depot, &save).await,
     };
-    let Ok(Some(versions)) = found else { return Ok(false) };
+    let Ok(Some(versions)) = found else { return Ok(()) };
     let change = versions[0].version.change;
     let has_number = match lookup {
         Lookup::Poll => poll_number(depot, change).await.unwrap_or(false),
@@ -105,7 +105,13 @@ pub async fn record_stored_save(
         start_flush(workspace, &save).await;
         record_versions(workspace, depot, save, versions, &mut SaveReport::default()).await?;
     }
-    Ok(!has_number)
+    Ok(())
+}
+
+/// Returns whether this site has all numbered changes, and lacks `save`. It may still arrive.
+pub async fn is_absent(depot: &Depot<'_>, save: &PendingSave) -> bool {
+    limit_wait(depot.cluster.get_current_position(depot.prefix.as_str())).await.is_ok()
+        && matches!(find_visible_versions(depot, save).await, Ok(None))
 }
 
 /// Forgets `save`, and renews the locks that it would end.

@@ -128,9 +128,10 @@ async fn a_save_that_arrives_after_its_reversal_is_synced() {
 }
 
 #[tokio::test]
-async fn a_move_waits_only_for_a_visible_save() {
-    for destination in ["xa.txt", "A.txt"] {
-        let (model, [ann, _]) = create_pending_save(PATH, None).await;
+async fn a_move_abandons_no_save_during_an_outage() {
+    for (destination, fault) in [("xa.txt", Some(SaveFault::Delay)), ("A.txt", None)] {
+        let (model, [ann, _]) = create_pending_save(PATH, fault).await;
+        model.store.borrow_mut().outage_start = Some(2);
         let error = move_path(&ann, destination).await.unwrap_err();
         assert!(matches!(&error, Error::NeedsDecision(text) if text.contains("revert a.txt")));
         model.store.borrow_mut().end_faults();
