@@ -86,7 +86,8 @@ pub(crate) struct Follower {
     scanned_digest: Mutex<Option<u64>>,
     #[new(default)]
     needs_rescan: AtomicBool,
-    /// From a start without cursors until nothing is missing: the number of fetches at that start.
+    /// From a start without cursors until nothing is missing: the fetched bytes at that start. The
+    /// fetch of an empty content succeeds without any source.
     #[new(default)]
     refill_start: Mutex<Option<u64>>,
 }
@@ -110,7 +111,7 @@ impl Follower {
     /// Returns whether this node's disks have lost contents, and it has yet to get one from elsewhere.
     /// All sites may then have lost them, which takes several failed fetches to decide.
     pub fn may_have_lost_contents(&self) -> bool {
-        *self.refill_start.lock() == Some(self.missing.get_fetched_count())
+        *self.refill_start.lock() == Some(self.missing.get_fetched_bytes())
     }
 
     pub(super) fn is_rebuilding(&self, view: &View) -> bool {
@@ -124,7 +125,7 @@ impl Follower {
             stored.and_then(|bytes| decode_value(&bytes).ok()).unwrap_or_default();
         *self.stored_digest.lock() = None;
         let is_emptied = cursors.positions.is_empty() && self.replicator.has_numbered_changes();
-        *self.refill_start.lock() = is_emptied.then(|| self.missing.get_fetched_count());
+        *self.refill_start.lock() = is_emptied.then(|| self.missing.get_fetched_bytes());
         Progress {
             cursors,
             look_ahead: None,
