@@ -226,8 +226,9 @@ impl Client {
             };
             loop {
                 let request = Request::new(Method::GET, "/v1/list").with_query(&query);
-                let request =
-                    request.with_header(api::header::PREFER, api::MESSAGES_ONCE_PREFERENCE);
+                let request = self
+                    .bind_rights(request, prefix)
+                    .with_header(api::header::PREFER, api::MESSAGES_ONCE_PREFERENCE);
                 let mut page: ListReply =
                     self.request_json(get_prefix_route(&folded_prefix), request).await?;
                 restore_head_messages(&mut page.files);

@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::endpoint::Endpoint;
 use crate::failover::{Failover, Policy};
+use crate::pinned_rights::PinnedRights;
 use crate::routing::{LayoutFile, Route, StoredLayout, Topology};
 use crate::transport::{Request, Transport};
 use crate::upload::DeltaCache;
@@ -33,6 +34,7 @@ pub struct Client {
     pub(crate) cache_directory: Option<Arc<Path>>,
     pub(crate) content_cache: Option<Arc<ContentCache>>,
     pub(crate) delta_cache: Option<Arc<DeltaCache>>,
+    pub(crate) pinned_rights: Option<Arc<PinnedRights>>,
     discovers_nodes: bool,
     topology: Arc<RwLock<Arc<Topology>>>,
     layout_file: Option<Arc<LayoutFile>>,
@@ -79,6 +81,7 @@ impl Client {
             cache_directory: None,
             content_cache: None,
             delta_cache: None,
+            pinned_rights: None,
             discovers_nodes: options.discovers_nodes,
             layout_refresh: Arc::default(),
         })

@@ -18,6 +18,7 @@ mod forks;
 mod history;
 mod locks;
 mod options;
+mod pinned_rights;
 mod polls;
 mod proxy;
 mod purges;

@@ -42,9 +42,20 @@ impl Client {
         first.unnumbered.truncate(BATCH_ENTRY_COUNT_MAX);
         first.feeds.truncate(POLL_FEED_COUNT_MAX);
         first.paths.truncate(POLL_FEED_COUNT_MAX);
-        let PollReply { identity, continuity, position, mut numbered, feeds, heads, losses } =
-            self.send_poll(&first).await?;
+        let PollReply {
+            identity,
+            rights_tag,
+            continuity,
+            position,
+            mut numbered,
+            feeds,
+            heads,
+            losses,
+        } = self.send_poll(&first).await?;
         check_result_count(feeds.len(), first.feeds.len())?;
+        // A poll that keeps its position starts no listing, and may follow a save.
+        self.pin_rights(&request.prefix, rights_tag)
+            .or_else(|error| request.keeps_position.then_some(()).ok_or(error))?;
         let first_ids = feeds.iter().flatten().flat_map(|page| list_change_ids(&page.files));
         let checked_ids: HashSet<_> = first_ids.chain(first.unnumbered).collect();
         let create_start = |feed: &FeedPosition| {

@@ -129,8 +129,10 @@ impl Client {
         let request = Request::new(Method::GET, "/v1/tree/base").with_query(query);
         let request = request.with_header(api::header::PREFER, api::MESSAGES_ONCE_PREFERENCE);
         let (prefix, folded_prefix) = (query.prefix.clone(), PathPrefix::parse(&query.prefix)?);
-        let TreeBaseReply { position, feed, tag, is_partial } =
-            self.request_json(get_prefix_route(&folded_prefix), request).await?;
+        let TreeBaseReply { position, feed, tag, is_partial, rights_tag } = self
+            .request_json(get_prefix_route(&folded_prefix), self.bind_rights(request, &prefix))
+            .await?;
+        self.pin_rights(&prefix, rights_tag)?;
         let mut tree = Tree { prefix, position, tag, is_partial, ..Tree::default() };
         if let Some(feed) = feed {
             let changes = self.finish_feed(&tree.prefix, feed).await?.ok_or_else(|| {

@@ -81,6 +81,9 @@ pub mod header {
     /// In a read with any value, asks for the reply's `READS.PURGES`. Tokens with an equal value get
     /// the same lookups and numbered tree pages, and `PURGES` changes with each purge.
     pub const READ_SCOPE: &str = "deltastore-read-scope";
+    /// In a read, the `rights_tag` of an earlier reply. The read gets `cursor_expired` if the token may
+    /// now read other files under that reply's prefix.
+    pub const RIGHTS: &str = "deltastore-rights";
     pub const PREFER: &str = "prefer";
     pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 }
@@ -88,6 +91,10 @@ pub mod header {
 /// Starts the message of the `invalid_request` for bytes that do not continue an upload. The client
 /// then gets the upload's state.
 pub const UPLOAD_OFFSET_MESSAGE: &str = "the upload does not continue at offset";
+
+/// The message of the `cursor_expired` for other rights.
+pub const RIGHTS_CHANGE_MESSAGE: &str =
+    "the access rules have changed since the first request; start again";
 
 /// The `limit` of a page if the request has none. A larger one than `PAGE_ENTRY_COUNT_MAX` is
 /// lowered to it.

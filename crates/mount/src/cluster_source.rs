@@ -1,14 +1,17 @@
 //! The cluster as the source of a mount.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deltastore_client::{
     Client, DirectoryListing, Error, ListedFile, ProvenVersion, Result, Revision, Tag, Tree,
-    TreeSelector, VerifiedFile, Version, VersionReference,
+    TreeSelector, VerifiedFile, Version, VersionReference, ignore_error,
 };
-use deltastore_model::{FileMode, fold_path, has_conflict};
+use deltastore_model::api::RIGHTS_CHANGE_MESSAGE;
+use deltastore_model::{ErrorCode, FileMode, fold_path, has_conflict};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -27,9 +30,21 @@ pub struct ClusterSource {
     client: Client,
     prefix: String,
     position_check_time: Mutex<Instant>,
+    replacement_lock: tokio::sync::Mutex<()>,
 }
 
 pub struct MountedTree {
+    selector: TreeSelector,
+    /// Replaced when the token's rights change.
+    view: Mutex<Arc<TreeView>>,
+    /// Whether listings were made with an earlier `view`.
+    has_earlier_view: AtomicBool,
+}
+
+/// A tree under one state of the token's rights.
+struct TreeView {
+    /// Its listings fail under other rights.
+    client: Client,
     tree: Tree,
     /// The same files as a shared number and overrides.
     rebased_tree: OnceCell<Tree>,
@@ -49,25 +64,83 @@ fn convert_heads(tree: &Tree, heads: &[Version]) -> Option<FileValue> {
     Some(FileValue::Content(version, FileMode::from_attributes(&head.attributes)))
 }
 
+fn is_rights_change(error: &Error) -> bool {
+    matches!(error, Error::Api(error) if error.message == RIGHTS_CHANGE_MESSAGE)
+}
+
 impl ClusterSource {
     /// `prefix` ends with `/`.
     pub fn new(client: Client, prefix: &str) -> Self {
-        Self { client, prefix: prefix.into(), position_check_time: Mutex::new(Instant::now()) }
+        Self {
+            client,
+            prefix: prefix.into(),
+            position_check_time: Mutex::new(Instant::now()),
+            replacement_lock: Default::default(),
+        }
     }
 
-    async fn open_selected(&self, selector: TreeSelector) -> Result<Tree> {
-        let tree = self.client.open_tree(&self.prefix, &selector).await?;
-        Ok(Tree { requests_proofs: true, ..tree })
+    /// Also returns the client that has pinned the rights of the tree.
+    async fn open_selected(&self, selector: &TreeSelector) -> Result<(Client, Tree)> {
+        let client = self.client.with_pinned_rights();
+        let tree = client.open_tree(&self.prefix, selector).await?;
+        Ok((client, Tree { requests_proofs: true, ..tree }))
+    }
+
+    async fn create_view(&self, (client, tree): (Client, Tree)) -> Result<Arc<TreeView>> {
+        let lockable_files = LockableFiles::fetch_inherited(&client, &tree).await?;
+        if tree.is_partial {
+            tracing::warn!(
+                "the token may read only a part of prefix={:?}, and the rest is absent",
+                self.prefix
+            );
+        }
+        let (rebased_tree, listing_count) = Default::default();
+        Ok(Arc::new(TreeView { client, tree, rebased_tree, listing_count, lockable_files }))
+    }
+
+    /// Replaces the `expired` view of `mounted` by one under the present rights.
+    async fn replace_view(&self, mounted: &MountedTree, expired: &Arc<TreeView>) -> Result<()> {
+        let _guard = self.replacement_lock.lock().await;
+        if Arc::ptr_eq(expired, &mounted.view.lock()) {
+            let view = self.create_view(self.open_selected(&mounted.selector).await?).await?;
+            self.check_position(&expired.tree).await?;
+            tracing::warn!(
+                "the access rules have changed; listed directories follow them at the next update"
+            );
+            mounted.has_earlier_view.store(true, Ordering::Relaxed);
+            *mounted.view.lock() = view;
+        }
+        Ok(())
+    }
+
+    async fn list_level(&self, view: &TreeView, path: &str, reads_ahead: bool) -> Result<Level> {
+        let TreeView { client, tree, rebased_tree, listing_count, .. } = view;
+        let listing = if listing_count.fetch_add(1, Ordering::Relaxed) < UNSHARED_LISTING_COUNT {
+            client.list_directory(tree, path).await
+        } else {
+            let tree = rebased_tree.get_or_try_init(|| client.rebase_tree(tree)).await?;
+            match reads_ahead {
+                true => client.list_subtree(tree, path).await,
+                false => client.list_directory(tree, path).await,
+            }
+        };
+        // The directory has been denied since its parent was listed.
+        let listing = ignore_error(listing, ErrorCode::Forbidden)?.unwrap_or_default();
+        let level = self.convert_listing(view, path, listing).await?;
+        if self.position_check_time.lock().elapsed() >= POSITION_CHECK_INTERVAL {
+            self.check_position(tree).await?;
+        }
+        Ok(level)
     }
 
     /// Converts the `listing` of the directory `path`, and its sublistings.
     fn convert_listing<'a>(
         &'a self,
-        mounted: &'a MountedTree,
+        mounted: &'a TreeView,
         path: &'a str,
         listing: DirectoryListing,
     ) -> BoxFuture<'a, Result<Level>> {
-        let MountedTree { tree, lockable_files, .. } = mounted;
+        let TreeView { client, tree, lockable_files, .. } = mounted;
         let DirectoryListing { files, subdirectories, sublistings } = listing;
         let convert_file = |ListedFile { path, heads }| match convert_heads(tree, &heads)? {
             FileValue::Content(version, mode) => {
@@ -76,8 +149,7 @@ impl ClusterSource {
             value => Some((path, value)),
         };
         async move {
-            let lockable_rules =
-                lockable_files.fetch_rules(&self.client, tree, (path, &files)).await?;
+            let lockable_rules = lockable_files.fetch_rules(client, tree, (path, &files)).await?;
             let mut sublevels = Vec::with_capacity(sublistings.len());
             for (name, sublisting) in subdirectories.iter().zip(sublistings) {
                 sublevels.push(
@@ -92,13 +164,13 @@ impl ClusterSource {
 
     /// Returns a numbered tree with every save that this site has acknowledged. It waits for the other
     /// sites only if one of those has no number yet.
-    async fn open_latest(&self) -> Result<Tree> {
-        let heads = self.open_selected(TreeSelector::Heads).await?;
+    async fn open_latest(&self) -> Result<(Client, Tree)> {
+        let (client, heads) = self.open_selected(&TreeSelector::Heads).await?;
         if heads.overrides.is_empty() {
-            return Ok(heads);
+            return Ok((client, heads));
         }
         let position = self.client.get_current_position(&self.prefix).await?;
-        self.open_selected(TreeSelector::Number(position.number)).await
+        self.open_selected(&TreeSelector::Number(position.number)).await
     }
 
     /// Fails if the number of `tree` no longer names the same change.
@@ -142,32 +214,25 @@ impl Source for ClusterSource {
     type Tree = MountedTree;
 
     async fn open_tree(&self, target: Target) -> Result<(MountedTree, Revision)> {
-        let tree = match target {
+        let (client, tree) = match target {
             Target::Latest => self.open_latest().await?,
             Target::Change(change) => {
                 let position = self.client.get_position(&self.prefix, change).await?;
-                self.open_selected(TreeSelector::Number(position.number)).await?
+                self.open_selected(&TreeSelector::Number(position.number)).await?
             }
-            Target::Tag(name) => self.open_selected(TreeSelector::Tag(name)).await?,
+            Target::Tag(name) => self.open_selected(&TreeSelector::Tag(name)).await?,
         };
-        let number = tree.position.number;
+        let (number, tag) = (tree.position.number, tree.tag.clone());
         let check_revision = async {
-            match &tree.tag {
+            match &tag {
                 Some(tag) => self.check_tag(tag).map(|()| Revision::Tag(tag.tag.name.clone())),
                 None => self.check_complete(number).await.map(|()| Revision::Number(number)),
             }
         };
-        let (revision, lockable_files) =
-            futures::join!(check_revision, LockableFiles::fetch_inherited(&self.client, &tree));
-        let (revision, lockable_files) = (revision?, lockable_files?);
-        if tree.is_partial {
-            tracing::warn!(
-                "the token may read only a part of prefix={:?}, and the rest is absent",
-                self.prefix
-            );
-        }
-        let (rebased_tree, listing_count) = Default::default();
-        Ok((MountedTree { tree, rebased_tree, listing_count, lockable_files }, revision))
+        let (revision, view) = futures::join!(check_revision, self.create_view((client, tree)));
+        let (revision, view) = (revision?, view?.into());
+        let selector = revision.clone().into();
+        Ok((MountedTree { selector, view, has_earlier_view: false.into() }, revision))
     }
 
     async fn list_directory(
@@ -176,30 +241,27 @@ impl Source for ClusterSource {
         path: &str,
         reads_ahead: bool,
     ) -> Result<Level> {
-        let (client, MountedTree { tree, rebased_tree, listing_count, .. }) =
-            (&self.client, mounted);
-        let listing = if listing_count.fetch_add(1, Ordering::Relaxed) < UNSHARED_LISTING_COUNT {
-            client.list_directory(tree, path).await?
-        } else {
-            let tree = rebased_tree.get_or_try_init(|| client.rebase_tree(tree)).await?;
-            match reads_ahead {
-                true => client.list_subtree(tree, path).await?,
-                false => client.list_directory(tree, path).await?,
+        loop {
+            let view = mounted.view.lock().clone();
+            match self.list_level(&view, path, reads_ahead).await {
+                Err(error) if is_rights_change(&error) => self.replace_view(mounted, &view).await?,
+                level => return level,
             }
-        };
-        let level = self.convert_listing(mounted, path, listing).await?;
-        if self.position_check_time.lock().elapsed() >= POSITION_CHECK_INTERVAL {
-            self.check_position(tree).await?;
         }
-        Ok(level)
     }
 
     async fn compare_trees(&self, old: &MountedTree, new: &MountedTree) -> Result<Vec<Difference>> {
-        let (old, new) = (&old.tree, &new.tree);
-        self.check_position(old).await?;
-        let new_files = self.client.list_changed_files(old, new, &self.prefix).await?;
+        let (old_view, new_view) = (old.view.lock().clone(), new.view.lock().clone());
+        let (client, mut old_tree) = (&new_view.client, Cow::Borrowed(&old_view.tree));
+        self.check_position(&old_tree).await?;
+        if !self.has_equal_rights(old, new) {
+            // The overrides of a tag depend on the rights.
+            old_tree = Cow::Owned(client.open_tree(&self.prefix, &old.selector).await?);
+        }
+        let (old, new) = (&*old_tree, &new_view.tree);
+        let new_files = client.list_changed_files(old, new, &self.prefix).await?;
         let paths = Vec::from_iter(new_files.iter().map(|file| file.path.clone()));
-        let old_files = self.client.get_tree_files(old, &paths).await?;
+        let old_files = client.get_tree_files(old, &paths).await?;
         let compare_files = |(old_file, new_file): (ListedFile, ListedFile)| {
             Difference::new(
                 new_file.path,
@@ -211,7 +273,13 @@ impl Source for ClusterSource {
     }
 
     fn has_equal_inherited_rules(&self, old: &MountedTree, new: &MountedTree) -> bool {
-        old.lockable_files.inherited == new.lockable_files.inherited
+        old.view.lock().lockable_files.inherited == new.view.lock().lockable_files.inherited
+    }
+
+    fn has_equal_rights(&self, old: &MountedTree, new: &MountedTree) -> bool {
+        let find_tag =
+            |mounted: &MountedTree| mounted.view.lock().client.find_rights_tag(&self.prefix);
+        !old.has_earlier_view.load(Ordering::Relaxed) && find_tag(old) == find_tag(new)
     }
 
     async fn read_contents(&self, versions: &[ProvenVersion]) -> Vec<Result<Bytes>> {

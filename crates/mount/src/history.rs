@@ -14,7 +14,8 @@ use crate::source::Difference;
 type LastChange = (SystemTime, Option<Arc<VersionReference>>);
 
 pub struct History {
-    mount_time: SystemTime,
+    /// That of the mount, or of the last change of its rights.
+    default_time: SystemTime,
     /// By folded path, which ends with `/` for a directory.
     changes: HashMap<Box<str>, LastChange>,
 }
@@ -26,12 +27,18 @@ pub fn list_ancestors(path: &str) -> impl Iterator<Item = &str> {
 
 impl History {
     pub fn new(mount_time: SystemTime) -> Self {
-        Self { mount_time, changes: HashMap::new() }
+        Self { default_time: mount_time, changes: HashMap::new() }
     }
 
     /// Returns the modification time of `folded_path`, and the version that was replaced then.
     pub fn find_last_change(&self, folded_path: &str) -> LastChange {
-        self.changes.get(folded_path).cloned().unwrap_or((self.mount_time, None))
+        self.changes.get(folded_path).cloned().unwrap_or((self.default_time, None))
+    }
+
+    /// Gives `time` to everything but the files `kept_paths`.
+    pub fn reset_times<'a>(&mut self, time: SystemTime, kept_paths: impl Iterator<Item = &'a str>) {
+        self.changes = kept_paths.map(|path| (path.into(), self.find_last_change(path))).collect();
+        self.default_time = time;
     }
 
     pub fn record_difference(&mut self, difference: &Difference, time: SystemTime) {

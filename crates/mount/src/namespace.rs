@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::history::{History, list_ancestors};
 use crate::listing::{Inode, Kind, Listing};
 use crate::lockable::find_governed_directory;
-use crate::source::{Level, Source, Target};
+use crate::source::{FileValue, Level, Source, Target};
 
 pub const ROOT_NUMBER: u64 = 1;
 const CONCURRENT_LISTING_COUNT: usize = 16;
@@ -46,6 +46,16 @@ pub struct Update {
     /// The modification time of the changed files.
     pub time: SystemTime,
     pub invalidations: Vec<Invalidation>,
+}
+
+/// Returns the folded paths of the files of `level` that have the same content and mode in `old`.
+fn list_kept_paths<'a>(old: &'a Listing, level: &'a Level) -> impl Iterator<Item = &'a str> {
+    level.files.iter().filter_map(|(path, value)| {
+        let FileValue::Content(version, mode) = value else { return None };
+        let file = old.find_entry(path.as_str().rsplit('/').next()?)?.get_file()?;
+        ((file.version.content, file.mode) == (version.reference.content, *mode))
+            .then(|| path.get_folded())
+    })
 }
 
 impl<T> State<T> {
@@ -169,7 +179,9 @@ impl<S: Source> Namespace<S> {
         let directories: HashSet<&str> = paths.flat_map(list_ancestors).collect();
         let governed: HashSet<&str> =
             differences.iter().filter_map(|item| find_governed_directory(&item.path)).collect();
-        let has_other_rules = !self.source.has_equal_inherited_rules(&old_tree, &tree);
+        let has_other_rights = !self.source.has_equal_rights(&old_tree, &tree);
+        let has_other_rules =
+            has_other_rights || !self.source.has_equal_inherited_rules(&old_tree, &tree);
         let is_affected = |folded_path: &str| {
             has_other_rules
                 || directories.contains(folded_path)
@@ -207,6 +219,12 @@ impl<S: Source> Namespace<S> {
         };
         let (time, mut invalidations) = (SystemTime::now(), Vec::new());
         state.tree = Arc::new(tree);
+        if has_other_rights {
+            // Any file that is not listed with the same content may have changed while it was denied.
+            let kept_paths =
+                affected.iter().flat_map(|(_, old)| list_kept_paths(old, &levels[&old.path]));
+            state.history.reset_times(time, kept_paths);
+        }
         differences.iter().for_each(|difference| state.history.record_difference(difference, time));
         for (directory_number, old) in affected {
             let new = state.replace_listing(directory_number, &old, &levels[&old.path]);
@@ -216,7 +234,7 @@ impl<S: Source> Namespace<S> {
             for entry in
                 new.entries.iter().filter(|entry| !state.listings.contains_key(&entry.number))
             {
-                if matches!(&entry.kind, Kind::Directory { folded_path, .. } if directories.contains(&**folded_path))
+                if matches!(&entry.kind, Kind::Directory { folded_path, .. } if has_other_rights || directories.contains(&**folded_path))
                 {
                     invalidations
                         .push(Invalidation { directory_number: entry.number, names: Vec::new() });

@@ -93,6 +93,10 @@ pub trait Source: Send + Sync + 'static {
     /// Returns whether the lockable files that `compare_trees` omits are equal.
     fn has_equal_inherited_rules(&self, old: &Self::Tree, new: &Self::Tree) -> bool;
 
+    /// Returns whether all listings of `old` were made under the rights of `new`. Otherwise any file may
+    /// have appeared or disappeared, which `compare_trees` omits.
+    fn has_equal_rights(&self, old: &Self::Tree, new: &Self::Tree) -> bool;
+
     /// See `Client::read_contents`.
     fn read_contents(
         &self,

@@ -98,6 +98,10 @@ impl Source for MemorySource {
         true
     }
 
+    fn has_equal_rights(&self, _: &usize, _: &usize) -> bool {
+        true
+    }
+
     async fn read_contents(&self, versions: &[ProvenVersion]) -> Vec<Result<Bytes>> {
         let outcome = self.send_request().await;
         self.batch_count.fetch_add(1, SeqCst);

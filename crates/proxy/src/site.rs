@@ -43,7 +43,7 @@ impl<K> Weighter<K, Bytes> for ByteWeighter {
 /// The sender of a request, whose token the site has accepted since that request arrived.
 #[derive(Clone)]
 pub struct Caller {
-    /// The token and the fork ids.
+    /// The token, the fork ids, and the rights that the request expects.
     pub credentials: HeaderMap,
     scope: HeaderValue,
     /// Names the purges that all results of this caller obey. `None` if the nodes disagreed.
@@ -120,7 +120,8 @@ impl Site {
     /// began after their arrival, so no revocation, rule or purge takes effect later than at the site.
     pub async fn authorize_caller(&self, headers: &HeaderMap) -> Result<Caller> {
         let arrival_time = Instant::now();
-        let is_credential = |name| name == AUTHORIZATION || name == header::FORK;
+        let is_credential =
+            |name| name == AUTHORIZATION || name == header::FORK || name == header::RIGHTS;
         let credentials = headers.iter().filter(|(name, _)| is_credential(*name));
         let credentials = HeaderMap::from_iter(credentials.map(|(n, v)| (n.clone(), v.clone())));
         let key = compute_key(credentials.iter().flat_map(|(n, v)| [n.as_ref(), v.as_bytes()]));

@@ -21,6 +21,7 @@ mod proofs;
 pub mod purges;
 pub mod reads;
 mod rename_conflicts;
+mod rights_tags;
 pub mod saves;
 pub mod shelves;
 pub mod submit_rules;

@@ -284,6 +284,7 @@ impl Service {
             remote_pull: Default::default(),
             parameter_offset,
         };
+        call.check_rights_header()?;
         let read_scope = call.compute_read_scope().filter(|_| access == Access::Read);
         let mut result = context.run_async(handler(&mut call)).await;
         if access == Access::Read

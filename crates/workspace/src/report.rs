@@ -418,7 +418,7 @@ impl SyncReport {
             || self.incomplete_change.is_some()
             || self.is_tag_partial
             || !self.late_writes.is_empty()
-            || (self.pin.is_some() && (self.needs_includes() || !self.open.is_empty()))
+            || (self.pin.is_some() && (self.is_partial || !self.open.is_empty()))
     }
 
     /// Returns whether the selection is wider than what the token was granted.

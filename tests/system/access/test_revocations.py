@@ -12,6 +12,7 @@ from aiohttp.test_utils import RawTestServer
 
 from cluster import Client, build_target, find_binary, wait_until
 from failures.test_disks import configure_disks, create_disks, wait_for_disks
+from farms.mounts import run_program
 from faults import create_clock_variables, pause_until_down, restart_with_clock_offset
 from operations import create_user, open_dev, run_cli, send_json
 
@@ -493,3 +494,14 @@ async def test_commands_name_a_silent_site_also_for_an_unlisted_token_and_when_i
                 subprocess.run, command, env=environment, capture_output=True, check=True
             )
             assert b"site c is marked lost" in result.stderr
+
+
+async def test_revocation_names_a_node_that_was_removed_as_dead():
+    async with open_dev(nodes=3) as cluster:
+        admin = cluster.nodes[0].client
+        cluster.kill_nodes([cluster.sites[0][2]])
+        await run_cli(admin, "node", "remove", "a3", "--dead")
+        variables = (f"DELTASTORE_URL={admin.url}", f"DELTASTORE_TOKEN={admin.token}")
+        await create_user(admin)
+        output = run_program("env", *variables, find_binary(), "token", "revoke", "--user", "ada")
+        assert "a removed node (a3)" in output

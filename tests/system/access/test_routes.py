@@ -274,6 +274,9 @@ async def test_no_route_discloses_or_changes_a_denied_file(root: str, uses_rules
         state = await prepare_state(admin, root, denied, secret) | {"cursor": cursor}
         state["shelf"] = await create_shelves(ann, secret, public)
         await edit_access(admin, create_rule("deny", "kim", "GAME/main/e\u0301cole"))
+        # A cursor ends with a digest of its rights, and expires without it.
+        own_cursor = (await kim.get_pages("list", prefix=root))[0]["feed_cursor"]
+        own_cursor = f"{cursor}.{own_cursor.partition('.')[2]}"
 
         cases = list_read_cases(root, denied, secret, public, state)
         cases |= list_write_cases(root, denied, secret, state)
@@ -295,7 +298,10 @@ async def test_no_route_discloses_or_changes_a_denied_file(root: str, uses_rules
             # A cache that the first request fills must not serve the second.
             allowed = await ann.send_request(case.method, case.target, case.body)
             assert allowed.status < 300 and not is_refused(allowed), allowed
-            reply = await kim.send_request(case.method, case.target, case.body)
+            body = case.body and case.body.replace(cursor.encode(), own_cursor.encode())
+            reply = await kim.send_request(
+                case.method, case.target.replace(cursor, own_cursor), body
+            )
             if not case.is_filtered:
                 assert is_refused(reply) and content[:32] not in reply.body, reply
                 continue

@@ -288,7 +288,7 @@ async def test_workspace_follows_a_denial_that_begins_and_ends(tmp_path: Path) -
 
         await run_cli(kim, "clone", "game", late)
         assert read_files(late) == {"a.txt": "1", "secret/shared/c.txt": "2"}
-        await run_cli(kim, "clone", "game", tmp_path / "pinned", "--change", "4")
+        await run_cli(kim, "clone", "game", tmp_path / "pinned", "--change", "4", expected_status=3)
         assert read_files(tmp_path / "pinned") == read_files(late)
         # A file that has become unreadable stays, and is no deletion.
         report = await run_cli(kim, "sync", cwd=early, expected_status=3)

@@ -77,7 +77,7 @@ async def test_restore_into_another_shape_keeps_ids_numbers_times_tags_and_locks
         refusal = await run_cli(user, "backup", "create", tmp_path / "denied", expected_status=1)
         assert refusal["error"] == "forbidden"
         expected = await read_history(admin)
-        assert (await run_cli(admin, "backup", "create", backup))["new_content_count"] == 3
+        assert (await run_cli(admin, "backup", "create", backup))["new_content_count"] == 2
         assert (await run_cli(None, "backup", "verify", backup))["damaged_versions"] == []
 
         refusal = await run_cli(admin, "backup", "restore", backup, expected_status=1)

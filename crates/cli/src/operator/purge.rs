@@ -8,7 +8,7 @@ use deltastore_client::{Client, Purge, PurgePreview, Version};
 use deltastore_model::api::{
     ListQuery, ListReply, PurgeRequest, UnconfirmedNodes, VersionReference,
 };
-use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, SiteState, fold_path};
+use deltastore_model::{ContentHash, ErrorCode, FilePath, Layout, NodeState, SiteState, fold_path};
 use serde_json::json;
 
 use crate::context::Context;
@@ -57,13 +57,24 @@ pub fn write_purges(purges: &[Purge], text: &mut String) {
     }
 }
 
-/// Reports the `nodes` that may still do `action`, and the lost sites of `layout`, for which nothing
-/// waits. Returns the exit status of the command.
+/// Reports the `nodes` that may still do `action`, and the lost sites and removed nodes of `layout`,
+/// for which nothing waits. Returns the exit status of the command.
 pub fn report_unconfirmed(nodes: &UnconfirmedNodes, layout: &Layout, action: &str) -> ExitStatus {
     for site in layout.sites.iter().filter(|site| site.state == SiteState::Lost) {
         print_warning(&format!(
             "site {} is marked lost; if it runs while it is cut off, it may {action}",
             site.name
+        ));
+    }
+    let entries = layout.sites.iter().flat_map(|site| &site.nodes);
+    let dead_names = entries.filter(|node| node.state == NodeState::Dead).map(|node| &node.name);
+    let removed_names =
+        layout.removal_epochs.keys().filter(|name| layout.find_node(name).is_none());
+    let names = Vec::from_iter(dead_names.chain(removed_names).map(|name| &**name));
+    if !names.is_empty() {
+        print_warning(&format!(
+            "a removed node ({}) that still runs and has been cut off since its removal may {action}",
+            names.join(", ")
         ));
     }
     for (site, names) in nodes {

@@ -238,7 +238,7 @@ pub async fn run_shelf(command: ShelfCommand, context: &Context) -> anyhow::Resu
         ShelfCommand::List { prefix, mut user, all } => {
             let client = context.create_client()?;
             if user.is_none() && !all {
-                user = Some(client.get_identity().await?.grant.user);
+                user = Some(client.get_grant().await?.user);
             }
             let prefix = prefix.map(|text| normalize_prefix(&convert_separators(&text)));
             let prefix = prefix.transpose()?.unwrap_or_default();

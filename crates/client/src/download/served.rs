@@ -203,7 +203,9 @@ impl Client {
         let directory =
             directory.await.map_err(|error| Error::from_io(&std::env::temp_dir(), error))?;
         let (output, content) = (directory.get_path().join("content"), version.content);
-        let base = base.filter(|base| base.storage_key == version.storage_key);
+        // An equal base would be copied without a request, and so without the site's authorization.
+        let base =
+            base.filter(|base| base.storage_key == version.storage_key && base.content != content);
         let base = base.and_then(|base| self.find_cached_base(base));
         let download = Download { version: version.clone(), output: output.clone(), base };
         let mut client = self.clone();

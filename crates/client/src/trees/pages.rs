@@ -70,6 +70,7 @@ impl Client {
     ) -> Result<(TreePageHeader, Bytes)> {
         let key = blake3::hash(format!("{}@{}", fold_path(&query.prefix), query.number).as_bytes());
         let request = Request::new(Method::GET, "/v1/tree/pages").with_query(query);
+        let request = self.bind_rights(request, &query.prefix);
         self.fetch_page(Route::SharedRange(key.into(), index), request).await
     }
 

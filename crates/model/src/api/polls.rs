@@ -65,6 +65,9 @@ pub struct Losses {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct PollReply {
     pub identity: Identity,
+    /// Names the token's rights under `prefix`, for the header `Deltastore-Rights`.
+    #[serde(default)]
+    pub rights_tag: Option<String>,
     pub continuity: Continuity,
     /// The last number that this site has. The feeds include
     /// its tree. Null if the log did not answer in time, or the token may read none of the prefix.

@@ -188,10 +188,13 @@ pub struct TreeBaseReply {
     pub tag: Option<TagReply>,
     /// Whether the token's rights hide a file of the tag under `prefix`, or else a part of `prefix`.
     pub is_partial: bool,
+    /// Names the token's rights under `prefix`, for the header `Deltastore-Rights`.
+    #[serde(default)]
+    pub rights_tag: Option<String>,
 }
 
 /// The query of `GET /v1/tree/pages`, whose reply is a binary page of readable files under `prefix`.
-/// Any node serves it from its cache, and the cursor never expires.
+/// Any node serves it from its cache, and the cursor expires only with the token's rights.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct TreePageQuery {

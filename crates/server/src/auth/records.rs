@@ -1,13 +1,11 @@
-//! The records of issued and revoked tokens: empty files in the system depot.
+//! The records of issued and revoked tokens: files in the system depot.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage, Upload};
+use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage};
 use deltastore_model::api::{Identity, RevocationTimeReply};
 use deltastore_model::{ChangeHeader, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result};
-use deltastore_store::ContentInput;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +20,7 @@ pub struct TokenRecord {
     pub secret_id: Option<String>,
 }
 
-/// Saves an empty file, and returns its path.
+/// Saves a file without a content, which nodes with full disks accept too, and returns its path.
 pub async fn save_record(
     node: &Arc<Node>,
     author: &str,
@@ -35,19 +33,12 @@ pub async fn save_record(
         message: message.into(),
         authored_time_us: None,
     };
-    let source = EntrySource::Upload(Upload {
-        input: ContentInput::Raw(Bytes::new().into()),
-        expected_hash: None,
-        copied_from: None,
-        stream: None,
-        can_resend: false,
-    });
     let path = FilePath::create_system_path(name)?;
     let entry = EntryRequest {
         path: path.clone(),
         parents: Vec::new(),
         attributes: BTreeMap::new(),
-        source,
+        source: EntrySource::Deletion,
         origin: None,
     };
     node.save_change(header, vec![entry]).await.map(|_| path)

@@ -28,6 +28,7 @@ use deltastore_model::{
     Name, PathPrefix, Result, Stamp,
 };
 use futures::StreamExt;
+use futures::future::join_all;
 use jiff::{SignedDuration, Timestamp};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, Notify, watch};
@@ -314,24 +315,51 @@ impl Revocations {
         if node.is_new_directory() && !principal.identity.grant.admin {
             return self.wait_until_loaded(node).await;
         }
+        let read = async {
+            if !principal.identity.grant.admin {
+                return Ok(self.read_replicas(node).await);
+            }
+            // No rule limits an admin, who must get an answer however long the list is.
+            let prefixes = self.list_token_prefixes(principal)?;
+            let results =
+                join_all(prefixes.iter().map(|prefix| self.read_prefix(node, prefix))).await;
+            Result::Ok(!results.contains(&false))
+        };
         tokio::select! {
             biased;
             () = self.wait_until_current(node) => Ok(()),
-            has_reply = self.read_replicas(node) => {
-                (has_reply || self.is_loaded()).then_some(()).ok_or_else(create_load_error)
+            has_reply = read => {
+                (has_reply? || self.is_loaded()).then_some(()).ok_or_else(create_load_error)
             }
         }
     }
 
-    /// Like `wait_until_loaded`, for marking `site` lost, for which the other sites may be waiting.
-    pub async fn load_without_site(&self, node: &Node, site: &Name) -> Result<()> {
+    /// Returns the prefixes of all records that can revoke the token of `principal`.
+    fn list_token_prefixes(&self, principal: &Principal) -> Result<[PathPrefix; 3]> {
+        let [by_id, by_restore] = [&hex::encode(principal.token_id), &self.restore_directory]
+            .map(|name| PathPrefix::create_system_prefix(&format!("{DIRECTORY}{name}")));
+        Ok([by_id?, by_restore?, create_user_prefix(principal.get_user())])
+    }
+
+    /// Like `wait_until_loaded`, for marking `site` lost, for which the other sites may be waiting. It
+    /// reads only what concerns the token of `principal`, so its cost does not grow with the list.
+    pub async fn load_without_site(
+        &self,
+        node: &Node,
+        site: &Name,
+        principal: &Principal,
+    ) -> Result<()> {
         if self.is_current(node) {
             return Ok(());
         }
-        let coverage = RecordCoverage::ConfirmedWithout(site.clone());
-        let merged = node.merge_records(&create_prefix(), coverage).await;
-        self.insert_files(&merged.files);
-        (merged.missing_nodes.is_none() || self.is_current(node))
+        let load_prefix = async |prefix| {
+            let merged =
+                node.merge_records(&prefix, RecordCoverage::ConfirmedWithout(site.clone())).await;
+            self.insert_files(&merged.files);
+            merged.missing_nodes.is_none()
+        };
+        let results = join_all(self.list_token_prefixes(principal)?.map(load_prefix)).await;
+        (!results.contains(&false) || self.is_current(node))
             .then_some(())
             .ok_or_else(create_load_error)
     }
@@ -351,13 +379,19 @@ impl Revocations {
         {
             return has_reply;
         }
-        let (prefix, mut has_reply) = (create_prefix(), false);
+        let has_reply = self.read_prefix(node, &create_prefix()).await;
+        *last_read = Some((Instant::now(), has_reply));
+        has_reply
+    }
+
+    /// Like `read_replicas`, for the records with `prefix`.
+    async fn read_prefix(&self, node: &Arc<Node>, prefix: &PathPrefix) -> bool {
+        let mut has_reply = false;
         let mut lists =
-            std::pin::pin!(node.list_replica_files(&prefix).take_until(sleep(LOAD_TIMEOUT)));
+            std::pin::pin!(node.list_replica_files(prefix).take_until(sleep(LOAD_TIMEOUT)));
         while let Some(list) = lists.next().await {
             has_reply |= list.inspect(|files| self.insert_files(files)).is_ok();
         }
-        *last_read = Some((Instant::now(), has_reply));
         has_reply
     }
 

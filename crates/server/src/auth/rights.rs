@@ -164,8 +164,8 @@ impl Principal {
         }
     }
 
-    /// Returns whether `describe_identity` and `list_hidden_pattern_files` may take long for `prefix`.
-    pub fn has_exclusion_under(&self, prefix: &str) -> bool {
+    /// Like `has_read_exclusion`, for writing. Only then can `describe_identity` take long.
+    pub fn has_write_exclusion(&self, prefix: &str) -> bool {
         self.is_changed_by_rules && !self.rules.filters.write.contains_all(prefix)
     }
 
@@ -245,14 +245,21 @@ impl Principal {
         self.rules.filters.read.contains_any(&self.bounds.read, prefix)
     }
 
+    /// Returns whether the rules may exclude a file that the token's prefixes allow under the folded `prefix`.
+    pub fn has_read_exclusion(&self, prefix: &str) -> bool {
+        self.is_changed_by_rules
+            && self.bounds.read.contains_any(prefix)
+            && !self.rules.filters.read.contains_all(prefix)
+    }
+
     /// Returns the token's ranges under the folded `prefix`, and the filter of those if they need one.
     fn split_readable(&self, prefix: &str) -> (Vec<PathRange>, Option<Arc<DirectoryFilter>>) {
         let ranges =
             Vec::from_iter(self.bounds.readable.list_outer_ranges(&PathRange::for_prefix(prefix)));
-        let filters = &self.rules.filters;
-        let has_exclusion =
-            self.is_changed_by_rules && !ranges.is_empty() && !filters.read.contains_all(prefix);
-        (ranges, has_exclusion.then(|| filters.select_directory(prefix)))
+        (
+            ranges,
+            self.has_read_exclusion(prefix).then(|| self.rules.filters.select_directory(prefix)),
+        )
     }
 
     /// Returns the readable paths under `prefix`. A page must be cut from these alone: filtering it

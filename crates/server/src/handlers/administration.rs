@@ -81,7 +81,7 @@ pub async fn change_membership(call: &mut Call) -> HandlerResult {
     let Service { node, revocations, .. } = &*call.service;
     match &change {
         MembershipChange::MarkLost { site, .. } => {
-            revocations.load_without_site(node, site).await?
+            revocations.load_without_site(node, site, &call.principal).await?
         }
         _ => revocations.wait_until_loaded(node).await?,
     }

@@ -220,7 +220,8 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
             query.prefix
         ))
     })?;
-    let cursor = call.open_cursor(query.cursor.as_deref())?.unwrap_or_default();
+    let cursor =
+        call.open_listing_cursor(&scope.prefix, query.cursor.as_deref())?.unwrap_or_default();
     let limit = reserve_items(call, query.limit, u64::MAX)?;
     let range = PathRange::for_prefix(scope.prefix.as_str());
     let page = node
@@ -231,6 +232,8 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
         versions: page.versions.into_iter().map(|head| describe_head(&viewer, head)).collect(),
         change: ChangeDocument { is_incomplete: page.change.is_incomplete, ..change },
         is_partial: page.is_partial,
-        next_cursor: page.next_cursor.map(|cursor| call.seal_cursor(&cursor)),
+        next_cursor: page
+            .next_cursor
+            .map(|cursor| call.seal_listing_cursor(&scope.prefix, &cursor)),
     })
 }

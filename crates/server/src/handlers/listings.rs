@@ -143,25 +143,11 @@ impl Call {
     }
 }
 
-/// A feed omits the denied files for good, so its cursor is valid only while the rules give the same
-/// readable paths.
 impl Call {
     pub fn has_preference(&self, preference: &str) -> bool {
         let values = self.parts.headers.get_all(header::PREFER).into_iter();
         let mut texts = values.flat_map(|value| value.to_str()).flat_map(|value| value.split(','));
         texts.any(|text| text.trim() == preference)
-    }
-
-    fn compute_rights_tag(&self, prefix: &PathPrefix) -> String {
-        let digest = self.principal.compute_read_digest(prefix.as_str());
-        format!("{:.16}", self.service.secret.mask_value(&digest).to_hex())
-    }
-
-    fn bind_feed_cursor(&self, prefix: &PathPrefix, cursor: String) -> String {
-        match self.principal.is_changed_by_rules() {
-            true => format!("{cursor}.{}", self.compute_rights_tag(prefix)),
-            false => cursor,
-        }
     }
 
     /// Returns the page after `cursor` of the feed of `paths`, which are readable and under `prefix`.
@@ -172,11 +158,7 @@ impl Call {
         cursor: &str,
         limit: usize,
     ) -> Result<FeedPage> {
-        let (cursor, tag) = cursor.split_once('.').unwrap_or((cursor, ""));
-        if !tag.is_empty() && tag != self.compute_rights_tag(prefix) {
-            return Err(ErrorCode::CursorExpired
-                .with_message("the access rules have changed; start again without the cursor"));
-        }
+        let cursor = self.check_feed_cursor(prefix, cursor)?;
         let page = self.service.node.list_changes_within(prefix, paths, cursor, limit).await?;
         Ok(FeedPage { cursor: self.bind_feed_cursor(prefix, page.cursor), ..page })
     }
@@ -193,21 +175,27 @@ pub struct ListCursor {
 }
 
 impl ListCursor {
-    pub fn open(call: &Call, text: Option<&str>, prefix_count: usize) -> Result<Self> {
-        let cursor: Self = call.open_cursor(text)?.unwrap_or_default();
+    fn open(
+        call: &Call,
+        prefix: &PathPrefix,
+        text: Option<&str>,
+        prefix_count: usize,
+    ) -> Result<Self> {
+        let cursor: Self = call.open_listing_cursor(prefix, text)?.unwrap_or_default();
         if cursor.prefix_index < prefix_count { Ok(cursor) } else { Err(create_cursor_error()) }
     }
 
     /// Returns the cursor after a page of this prefix that ended with `next_inner`.
-    pub fn seal_next(
+    fn seal_next(
         &self,
         call: &Call,
+        prefix: &PathPrefix,
         next_inner: Option<String>,
         prefix_count: usize,
     ) -> Option<String> {
         let prefix_index = self.prefix_index + usize::from(next_inner.is_none());
         let next = Self { prefix_index, inner: next_inner, ..self.clone() };
-        (prefix_index < prefix_count).then(|| call.seal_cursor(&next))
+        (prefix_index < prefix_count).then(|| call.seal_listing_cursor(prefix, &next))
     }
 }
 
@@ -229,7 +217,7 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
     let query: ListQuery = call.parse_query()?;
     let prefix = PathPrefix::parse(&query.prefix)?;
     let prefixes = call.principal.narrow_prefix(&prefix)?;
-    let mut cursor = ListCursor::open(call, query.cursor.as_deref(), prefixes.len())?;
+    let mut cursor = ListCursor::open(call, &prefix, query.cursor.as_deref(), prefixes.len())?;
     let finds_renames = query.conflicts && query.concurrent_deletions && query.at.is_none();
     let limit_max = if finds_renames { PAGE_FILE_COUNT_MAX } else { usize::MAX };
     let request = ListRequest {
@@ -286,7 +274,7 @@ pub async fn list_files(call: &mut Call) -> HandlerResult {
     }
     let envelope = ListReply {
         files: Vec::new(),
-        next_cursor: cursor.seal_next(call, next_cursor, prefixes.len()),
+        next_cursor: cursor.seal_next(call, &prefix, next_cursor, prefixes.len()),
         feed_cursor: (feed_cursor.filter(|_| prefix.get_depot().is_some()))
             .map(|text| call.bind_feed_cursor(&prefixes[0], text)),
         collisions,

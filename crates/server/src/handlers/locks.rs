@@ -142,8 +142,10 @@ pub async fn break_locks(call: &mut Call) -> HandlerResult {
 
 pub async fn list_locks(call: &mut Call) -> HandlerResult {
     let query: LocksQuery = call.parse_query()?;
-    let prefixes = call.principal.narrow_prefix(&PathPrefix::parse(&query.prefix)?)?;
-    let (index, after): (usize, _) = call.open_cursor(query.cursor.as_deref())?.unwrap_or_default();
+    let listed_prefix = &PathPrefix::parse(&query.prefix)?;
+    let prefixes = call.principal.narrow_prefix(listed_prefix)?;
+    let (index, after): (usize, _) =
+        call.open_listing_cursor(listed_prefix, query.cursor.as_deref())?.unwrap_or_default();
     let prefix = prefixes.get(index).ok_or_else(create_cursor_error)?.clone();
     let limit = reserve_items(call, query.limit, u64::MAX)?;
     let scan_limit = (limit + 1).clamp(SCAN_LOCK_COUNT_MIN, PAGE_ENTRY_COUNT_MAX);
@@ -165,6 +167,7 @@ pub async fn list_locks(call: &mut Call) -> HandlerResult {
         }
     };
     let index = index + usize::from(after.is_none());
-    let next_cursor = (index < prefixes.len()).then(|| call.seal_cursor(&(index, after)));
+    let next_cursor =
+        (index < prefixes.len()).then(|| call.seal_listing_cursor(listed_prefix, &(index, after)));
     reply_json(&LocksReply { locks: locks.into_iter().map(describe_lock).collect(), next_cursor })
 }

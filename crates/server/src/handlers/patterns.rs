@@ -72,7 +72,7 @@ pub async fn get_patterns(call: &mut Call) -> HandlerResult {
         }
         (Some(_), Some(_)) => Err(create_request_error("give `number` or `tag`, not both"))?,
     };
-    let is_slow = call.principal.has_exclusion_under(prefix.as_str());
+    let is_slow = call.principal.has_read_exclusion(prefix.as_str());
     let paths = run_inline(is_slow, || call.principal.list_hidden_pattern_files(&prefix))?;
     let lookups = Vec::from_iter(paths.iter().map(|path| find_version(call, path, &revision)));
     let versions: Vec<_> =

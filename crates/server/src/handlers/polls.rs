@@ -235,11 +235,13 @@ async fn read_depot(
         numbered.extend(timeout(LOG_TIMEOUT, select).await.into_iter().flatten().flatten());
     }
     let (principal, prefix) = (&call.principal, &deltastore_model::fold_path(&request.prefix));
-    let identity = run_inline(principal.has_exclusion_under(prefix), || {
+    let identity = run_inline(principal.has_write_exclusion(prefix), || {
         principal.describe_complete_identity(prefix)
     })?;
     let (heads, losses) = (Vec::new(), describe_losses(call));
-    let reply = PollReply { identity, continuity, position, numbered, feeds, heads, losses };
+    let rights_tag = Some(call.create_rights_tag(prefix));
+    let reply =
+        PollReply { identity, rights_tag, continuity, position, numbered, feeds, heads, losses };
     Ok((reply, feed_bytes))
 }
 

@@ -18,7 +18,7 @@ pub async fn get_identity(call: &mut Call) -> HandlerResult {
     if call.has_preference(MINIMAL_PREFERENCE) {
         return reply_json(&principal.identity);
     }
-    run_inline(principal.has_exclusion_under(""), || reply_json(&principal.describe_identity("")))
+    run_inline(principal.has_write_exclusion(""), || reply_json(&principal.describe_identity("")))
 }
 
 pub async fn get_issue_time(call: &mut Call) -> HandlerResult {

@@ -94,7 +94,8 @@ async fn build_tree_page(
     }
     let page = node.compare_trees(query.clone()).await?;
     let is_current = page.digests == digests;
-    let next_cursor = page.next_cursor.as_ref().map(|cursor| call.seal_cursor(cursor));
+    let next_cursor =
+        page.next_cursor.as_ref().map(|cursor| call.seal_listing_cursor(&query.prefix, cursor));
     let header = TreePageHeader { next_cursor, shared_number: None, is_subtree: page.is_subtree };
     Ok(run_inline(page.files.len() > INLINE_FILE_COUNT_MAX, || {
         let (viewer, prover) = (Viewer::new(call), has_proofs.then(|| Prover::new(call)));
@@ -108,7 +109,8 @@ async fn read_tree_page(
     scope: &DepotPrefix,
     query: &TreePageQuery,
 ) -> Result<Bytes> {
-    let cursor: Option<ComparisonCursor> = call.open_cursor(query.cursor.as_deref())?;
+    let cursor: Option<ComparisonCursor> =
+        call.open_listing_cursor(&scope.prefix, query.cursor.as_deref())?;
     let may_redirect = cursor.is_none() && query.from.is_none() && !query.shallow;
     let options = PageOptions { may_redirect, has_proofs: query.proofs };
     let (paths, position) = (scope.readable_paths.clone(), cursor.clone());
@@ -167,7 +169,8 @@ async fn build_tag_page(
             continue;
         } else if files.len() == PAGE_LINE_COUNT {
             // A fixed length tells nothing of the hidden lines.
-            header.next_cursor = Some(call.seal_cursor(&line_offset.to_le_bytes()));
+            header.next_cursor =
+                Some(call.seal_listing_cursor(&scope.prefix, &line_offset.to_le_bytes()));
             break;
         }
         lookups.extend(line.into_entry().map(|entry| (files.len(), (path.clone(), entry.id))));
@@ -205,7 +208,9 @@ pub async fn get_tree_page(call: &mut Call) -> HandlerResult {
     if query.number > 0 || query.from.is_some() || query.shallow || query.subtree {
         Err(create_request_error("give `tag` without `number`, `from`, `shallow` and `subtree`"))?;
     }
-    let offset = call.open_cursor(query.cursor.as_deref())?.map_or(0, u64::from_le_bytes);
+    let offset = call
+        .open_listing_cursor(&scope.prefix, query.cursor.as_deref())?
+        .map_or(0, u64::from_le_bytes);
     let tag = find_tag(call, name).await?;
     let build_page =
         async |call: &mut Call| Ok((build_tag_page(call, &scope, &tag, offset).await?, true));
@@ -252,7 +257,7 @@ async fn find_heads_base(
     let (limit, node) = (reserve_page(call, None)?, &call.service.node);
     let DepotPrefix { readable_prefix: prefix, readable_paths: paths, .. } = scope;
     let (change, cursor) = node.find_feed_start(prefix).await?;
-    let page = call.read_feed(prefix, paths, &cursor, limit).await?;
+    let page = call.read_feed(prefix, paths, &call.bind_feed_cursor(prefix, cursor), limit).await?;
     call.permit.raise_reservation(estimate_file_bytes(&page.files))?;
     let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
     files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));
@@ -266,7 +271,8 @@ async fn find_tag_base(call: &mut Call, scope: &DepotPrefix, name: &str) -> Resu
     let hidden_paths =
         scope.readable_paths.invert_within(&PathRange::for_prefix(scope.prefix.as_str()));
     let is_partial = manifest.has_file_within(&call.service.node, hidden_paths).await?;
-    Ok(TreeBaseReply { position, feed: None, tag: Some(tag), is_partial })
+    let rights_tag = Some(call.create_rights_tag(scope.prefix.as_str()));
+    Ok(TreeBaseReply { position, feed: None, tag: Some(tag), is_partial, rights_tag })
 }
 
 pub async fn get_tree_base(call: &mut Call) -> HandlerResult {
@@ -281,5 +287,6 @@ pub async fn get_tree_base(call: &mut Call) -> HandlerResult {
         (Some(_), Some(_)) => Err(create_request_error("give `number` or `tag`, not both"))?,
     };
     let is_partial = !call.principal.can_read_all(&scope.prefix);
-    reply_json(&TreeBaseReply { position, feed, tag: None, is_partial })
+    let rights_tag = Some(call.create_rights_tag(scope.prefix.as_str()));
+    reply_json(&TreeBaseReply { position, feed, tag: None, is_partial, rights_tag })
 }

@@ -68,7 +68,7 @@ fn finish_page(call: &mut Call, page: &mut ComparisonPage) -> Result<()> {
 
 async fn read_tree(call: &mut Call, query: TreeQuery) -> Result<TreeReply> {
     let scope = DepotPrefix::parse(call, &query.prefix)?;
-    let cursor = call.open_cursor(query.cursor.as_deref())?;
+    let cursor = call.open_listing_cursor(&scope.prefix, query.cursor.as_deref())?;
     let comparison = ComparisonQuery {
         prefix: scope.readable_prefix,
         numbers: [0, query.number],
@@ -85,7 +85,9 @@ async fn read_tree(call: &mut Call, query: TreeQuery) -> Result<TreeReply> {
         files: files.map(|file| TreeFile { path: file.path, heads: file.to }).collect(),
         changes: page.changes,
         is_partial: !call.principal.can_read_all(&scope.prefix),
-        next_cursor: page.next_cursor.map(|cursor| call.seal_cursor(&cursor)),
+        next_cursor: page
+            .next_cursor
+            .map(|cursor| call.seal_listing_cursor(&scope.prefix, &cursor)),
     })
 }
 
@@ -229,12 +231,14 @@ pub async fn compare_trees(call: &mut Call) -> HandlerResult {
     let to = Side::load(call, &scope, query.to, query.to_tag.as_deref()).await?;
     let DepotPrefix { readable_prefix: prefix, readable_paths, .. } = scope;
     let difference = Difference { call, prefix, readable_paths, sides: [from, to], limit };
-    let cursor = call.open_cursor(query.cursor.as_deref())?.unwrap_or(DiffCursor::Replacements(0));
+    let cursor = call
+        .open_listing_cursor(&scope.prefix, query.cursor.as_deref())?
+        .unwrap_or(DiffCursor::Replacements(0));
     let (mut page, next_cursor) = difference.read_page(cursor).await?;
     let is_covered = |path: &FilePath| difference.sides.iter().all(|side| side.covers_path(path));
     page.files.retain(|file| file[0] != file[1] && get_path(file).is_some_and(is_covered));
     finish_page(call, &mut page)?;
-    let next_cursor = next_cursor.map(|cursor| call.seal_cursor(&cursor));
+    let next_cursor = next_cursor.map(|cursor| call.seal_listing_cursor(&scope.prefix, &cursor));
     let envelope = DiffReply { files: Vec::new(), changes: page.changes, next_cursor };
     let viewer = Viewer::new(call);
     let files = serialize_elements(

@@ -12,7 +12,7 @@ use crate::auth::save_record;
 const DIRECTORY: &str = "tag-requests/";
 const EQUAL_MESSAGE: &str = "equal";
 
-/// The name of an empty file in the system depot, whose message is the outcome.
+/// The name of a file in the system depot, whose message is the outcome.
 pub struct OutcomeRecord(String);
 
 impl OutcomeRecord {

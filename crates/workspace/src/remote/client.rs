@@ -44,8 +44,9 @@ impl<'a> Connection<'a> {
         Remote { client, start_progress }: Remote<'a>,
         cache_directory: Option<&Path>,
     ) -> Self {
+        let client = client.with_pinned_rights();
         let Some(directory) = cache_directory else {
-            return Self { client: client.clone(), start_progress, delta_cache: None };
+            return Self { client, start_progress, delta_cache: None };
         };
         client.add_fork_directory(&directory.with_file_name("forks"));
         let (client, cache) = client.with_cache_directory(directory).with_delta_cache(directory);

@@ -51,7 +51,7 @@ impl Depot<'_> {
 pub async fn end_locks_anywhere(client: &Client, locks: &[Lock]) -> Result<()> {
     let start_progress = |_| Progress::default();
     let connection = Connection::new(Remote { client, start_progress: &start_progress }, None);
-    end_locks(&connection, locks, &connection.get_identity().await?.grant.user).await
+    end_locks(&connection, locks, &client.get_grant().await?.user).await
 }
 
 /// Ends `locks`, whoever holds them. Unless they are those of `user`, that needs the admin right.
