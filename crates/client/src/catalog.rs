@@ -295,8 +295,11 @@ impl Client {
         // A ticket needs only the first part, while a verification rebuilds all at each site.
         let query = VersionQuery { version: Some(id) };
         let ticket = self.query_file::<TicketReply>("tickets", path, &query);
-        if let Ok(Ok(_)) = tokio::time::timeout(TICKET_TIMEOUT, ticket).await {
-            return Ok(false);
+        match tokio::time::timeout(TICKET_TIMEOUT, ticket).await {
+            Ok(Ok(_)) => return Ok(false),
+            // A verification cannot tell this if the copies are damaged instead of absent.
+            Ok(Err(error)) if error.get_code() == Some(ErrorCode::ContentLost) => return Ok(true),
+            _ => {}
         }
         let version = self.get_version(path, id).await?;
         if version.purged || version.deleted {

@@ -186,3 +186,21 @@ async def test_lost_content_of_a_deleted_shelf_is_named_by_its_target_path(tmp_p
         await wait_until(find_path_problem)
         report = await run_cli(admin, "backup", "create", tmp_path / "backup", expected_status=1)
         assert "game/gate" in [version["path"] for version in report["uncopied_versions"]]
+
+
+async def test_save_repairs_a_content_that_is_damaged_at_every_site(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/lost", Random(1).randbytes(5 * MIB))
+        await run_cli(admin, "clone", "game", tmp_path)
+        await cluster.wait_until_converged()
+        cluster.kill_nodes(cluster.nodes)
+        for node in cluster.nodes:
+            (path,) = node.data_directory.glob("content-*.large")
+            path.write_bytes(bytes(path.stat().st_size))
+        cluster.restart_nodes(cluster.nodes)
+        await cluster.wait_until_ready()
+        await run_cli(admin, "verify", expected_status=1)
+        await wait_until(lambda: cluster.find_status_problem(cluster.nodes, lost_count=1), 90)
+        await run_cli(admin, "save", "-m", "Repair", "lost", cwd=tmp_path)
+        await admin.check_version(version)

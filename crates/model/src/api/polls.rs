@@ -57,7 +57,8 @@ pub enum Continuity {
 pub struct Losses {
     /// The cluster was restored from a backup that lacked records or contents.
     pub is_partially_restored: bool,
-    /// Within the last minute, a node has found a content, of any depot, that no site has.
+    /// Within the last minute, a node has found a content, of any depot, that no site has. Or this
+    /// node has lost its contents, and has not yet got one from another node.
     pub has_lost_contents: bool,
 }
 
