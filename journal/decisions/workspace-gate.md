@@ -37,3 +37,7 @@ A write counts as a change only if the file keeps the parent that the save start
 
 - An abandoned save that is stored ends its locks, unless their renewal came first. In an outage the renewal is only queued, so a colleague can take the lock in between. The holder is then warned.
 - If 0.4.0 has reverted a file of a pending save, the state does not show it, and the record treats it as an edit by hand.
+
+## Model
+
+Of 1,000 seeds each, the earlier code fails 80 with outages and 79 with merges. With the gate, the model found two more orders that need a kill: `revert` ended a merge before its writes, and `mv` took a file out of a merge whose abort was interrupted.

@@ -1,5 +1,7 @@
 """Workspaces in which a release has left an unsaved merge or a save of unknown outcome."""
 
+import signal
+
 import pytest
 from conftest import RELEASE_VERSION
 
@@ -20,7 +22,7 @@ def test_unsaved_merge_and_pending_save_of_the_release_are_completed(release, cu
         release.run_command("merge", "game/main", cwd=name)
     (tmp_path / "main/a").write_text("third")
     for process in release.processes[1:]:
-        process.kill()
+        process.send_signal(signal.SIGSTOP)
     release.run_command("save", "-m", "pending", cwd="main", status=4, retry_timeout_s=3)
     release.kill_nodes()
     current.start_nodes()

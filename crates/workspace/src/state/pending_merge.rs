@@ -11,6 +11,7 @@ use crate::plan::{Write, WriteSource};
 use crate::report::MergeConflict;
 use crate::state::file::FileValue;
 use crate::state::{State, Update, setting};
+use crate::working_copy::get_local_value;
 
 /// A file that the merge changes.
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,9 +54,12 @@ impl State {
         for Write { key, target, value, renamed_from, .. } in writes {
             if let Some(old) = renamed_from.map(|index| &writes[index])
                 && old.target.is_removed
-                && merge.files.get(&old.key).is_some_and(|file| !file.is_reverted)
+                && let Some(merged) = merge.files.get(&old.key)
+                // An interrupted reversal may have left the result in the file.
+                && (!merged.is_reverted || old.file.has_unsaved_work(get_local_value(&old.local)))
             {
-                let is_reverted = merge.files.get(key).is_some_and(|file| file.is_reverted);
+                let is_reverted =
+                    merged.is_reverted || merge.files.get(key).is_some_and(|file| file.is_reverted);
                 let path = target.path.clone();
                 moved.push((key.clone(), MergedPath { path, value: *value, is_reverted }));
             }

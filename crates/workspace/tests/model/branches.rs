@@ -37,6 +37,8 @@ struct BranchModel {
     removed_lines: BTreeSet<String>,
     /// The lines of the files that a user has tried to move.
     moved_lines: BTreeSet<String>,
+    /// The lines of the unsaved files that a switch has ignored, because they were not included.
+    carried_lines: BTreeSet<String>,
     steps: Vec<String>,
     success_counts: SuccessCounts,
 }
@@ -71,8 +73,8 @@ impl BranchModel {
             _ => Fault::None,
         };
         let (before, was_switching) = (user.files.read_contents(), is_switching(user).await);
-        let result = user.run_command(fault, command).await;
         self.steps.push(format!("{}: {description} ({fault:?})", user.name));
+        let result = user.run_command(fault, command).await;
         self.steps.push(format!("    {:.400}", format!("{result:?}")));
         let (name, after) = (description.split(' ').next()?, user.files.read_contents());
         if after != before {
@@ -149,6 +151,9 @@ impl BranchModel {
         let switch = async |workspace: &mut Workspace, depot: &Depot<'_>| {
             commands::switch_branch(workspace, depot, prefix).await
         };
+        let (contents, excluded) = (user.files.read_contents(), user.get_status().excluded);
+        let texts = excluded.iter().filter_map(|path| contents.get(path));
+        self.carried_lines.extend(texts.map(|text| text.trim_end().to_owned()));
         let start_number = self.store.borrow().get_last_number();
         let report = self.run_command(user, format!("switch {prefix}"), switch).await;
         if report.is_some_and(|r| r.failures.is_empty() && !r.needs_decision(Default::default())) {
@@ -212,7 +217,9 @@ impl BranchModel {
     async fn run_step(&mut self) {
         let user = &self.users.choose(&mut self.random).unwrap().clone();
         let paths = Vec::from_iter(user.files.read_contents().into_keys());
-        let path = paths.choose(&mut self.random).unwrap();
+        let Some(path) = paths.choose(&mut self.random) else {
+            return self.sync_files(user, SyncOptions::default()).await;
+        };
         let other_prefix = get_other_prefix(&user.get_status().prefix);
         let is_switching = is_switching(user).await;
         match self.random.random_range(0..100) {
@@ -299,6 +306,7 @@ fn run_seed(seed: u64) -> std::thread::Result<SuccessCounts> {
         has_faults: false,
         removed_lines: BTreeSet::new(),
         moved_lines: BTreeSet::new(),
+        carried_lines: BTreeSet::new(),
         steps: Vec::new(),
         success_counts: BTreeMap::new(),
     };
@@ -306,6 +314,13 @@ fn run_seed(seed: u64) -> std::thread::Result<SuccessCounts> {
     let result = catch_unwind(AssertUnwindSafe(|| runtime.block_on(model.run_steps())));
     result.inspect_err(|_| println!("seed={seed}\n{}", model.steps.join("\n")))?;
     Ok(model.success_counts)
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [330, 366, 1210] {
+        run_seed(seed).unwrap();
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod scenarios;
 use deltastore_workspace::commands::{self, SaveOptions, StalePolicy};
 use deltastore_workspace::{Depot, Selection, Workspace};
 use rand::rngs::StdRng;
+use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::Model;
@@ -80,6 +81,19 @@ impl Model {
         }
     }
 
+    async fn open_unsaved_file(&mut self, user: &User) {
+        let Some(file) = user.get_status().files.into_iter().choose(&mut self.random) else {
+            return;
+        };
+        let open = async |workspace: &mut Workspace, depot: &Depot<'_>| {
+            commands::open_paths(workspace, depot, std::slice::from_ref(&file.path)).await
+        };
+        let report =
+            self.run_command(user, (format!("edit {}", file.path), Effect::Syncs), open).await;
+        self.recent_marks
+            .extend(report.into_iter().flat_map(|r| r.open).map(|path| (user.name, path)));
+    }
+
     /// Checks that only a command which closes files ends a mark of `edit` that no save has followed.
     pub fn check_marks(&mut self, user: &User, description: &str, effect: Effect) {
         let name = description.split(' ').next().unwrap();
@@ -100,6 +114,7 @@ impl Model {
                 self.steps.push(step.into());
             }
             (15..25, Some(message)) => self.repeat_save(user, message).await,
+            (25..35, Some(_)) => self.open_unsaved_file(user).await,
             _ => self.run_step().await,
         }
     }

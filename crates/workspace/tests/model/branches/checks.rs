@@ -30,6 +30,12 @@ fn collect_head_lines<'a>(store: &'a Store, prefix: &str, number: u64) -> BTreeS
     collect_lines(store, store.read_tree(prefix, number).values().flatten())
 }
 
+/// Like `collect_head_lines`, without the files that have several heads.
+fn collect_undisputed_lines<'a>(store: &'a Store, prefix: &str, number: u64) -> BTreeSet<&'a str> {
+    let tree = store.read_tree(prefix, number);
+    collect_lines(store, tree.values().filter(|heads| heads.len() == 1).flatten())
+}
+
 /// Returns the lines of all versions under `prefix` up to the change `number`.
 fn collect_stored_lines<'a>(store: &'a Store, prefix: &str, number: u64) -> BTreeSet<&'a str> {
     let versions = store.changes[..number as usize].iter().flatten();
@@ -69,19 +75,21 @@ impl BranchModel {
                         && edge.number <= number
                         && edge.source_number >= first_number
                 });
-                assert!(origin == prefix || is_merged, "no merge has brought line={line}");
+                assert!(
+                    origin == prefix || is_merged || self.carried_lines.contains(line),
+                    "no merge has brought line={line}"
+                );
             }
         }
         for edge in store.edges.iter().filter(|edge| !edge.is_branch) {
             let source = collect_head_lines(&store, &edge.source, edge.source_number);
             let result = collect_head_lines(&store, &edge.destination, edge.number);
             // The source's merge of several heads is a later change, which the next merge brings.
-            let tree = store.read_tree(&edge.source, edge.source_number);
-            let undisputed =
-                collect_lines(&store, tree.values().filter(|h| h.len() == 1).flatten());
+            let undisputed = collect_undisputed_lines(&store, &edge.source, edge.source_number);
             let lost = Vec::from_iter(undisputed.difference(&result).filter(is_expected));
             assert!(lost.is_empty(), "the merge {edge:?} lacks the lines {lost:?}");
             let stored = collect_stored_lines(&store, &edge.source, edge.source_number);
+            let result = collect_undisputed_lines(&store, &edge.destination, edge.number);
             let kept = &(&stored - &source) & &result;
             // A concurrent merge may have brought the file after this one was checked.
             let is_concurrent = edge.destination_number.unwrap() + 1 < edge.number;
