@@ -1,5 +1,6 @@
 //! Handoff: a node gives the keys that it does not own to their owner, and then drops them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -24,6 +25,8 @@ use crate::worker::{Worker, WorkerState};
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Keeps a content at the fallback holder while the save that brought it is likely in progress.
 const QUIET_DELAY: Duration = Duration::from_secs(1);
+/// The pause of a slot whose owner is full doubles from `ROUND_INTERVAL` up to this.
+const FULL_DELAY_MAX: Duration = Duration::from_secs(30);
 const SLOT_CONCURRENCY: usize = 4;
 const BATCH_LENGTH_MAX: usize = 256;
 
@@ -92,6 +95,10 @@ pub(crate) struct Handoff {
     scanned: Mutex<Option<(u64, u64)>>,
     #[new(default)]
     completed_count: AtomicU64,
+    /// By slot whose owner was full: the end of the last attempt, and the pause after it. Each attempt
+    /// rebuilds the contents at both nodes.
+    #[new(default)]
+    full_delays: Mutex<BTreeMap<u16, (Instant, Duration)>>,
 }
 
 impl Handoff {
@@ -135,6 +142,7 @@ impl Handoff {
         let view = &self.rpc.get_view();
         let state = Some((view.get_epoch(), self.holder.get_incarnation()));
         if *self.scanned.lock() != state {
+            self.full_delays.lock().clear();
             let view = view.clone();
             if self
                 .executor
@@ -147,9 +155,23 @@ impl Handoff {
         }
         let slots = self.foreign_slots.list_slots();
         let hand_off = |(slot, insert_time): (u16, Instant)| async move {
-            if insert_time.elapsed() >= QUIET_DELAY && self.hand_off_slot(view, slot).await.is_ok()
+            let full_delay = self.full_delays.lock().get(&slot).copied();
+            if insert_time.elapsed() < QUIET_DELAY
+                || full_delay.is_some_and(|(time, delay)| time.elapsed() < delay)
             {
-                self.foreign_slots.remove_slot(slot, insert_time);
+                return;
+            }
+            match self.hand_off_slot(view, slot).await {
+                Ok(()) => {
+                    self.full_delays.lock().remove(&slot);
+                    self.foreign_slots.remove_slot(slot, insert_time);
+                }
+                Err(Failure::Full(_)) => {
+                    let delay = 2 * full_delay.map_or(ROUND_INTERVAL, |(_, delay)| delay);
+                    let delay = delay.min(FULL_DELAY_MAX);
+                    self.full_delays.lock().insert(slot, (Instant::now(), delay));
+                }
+                Err(_) => {}
             }
         };
         if view.get_site().state != SiteState::Lost && !slots.is_empty() {
@@ -203,12 +225,11 @@ impl Handoff {
         self.terms.record_possible_loss();
         let contents =
             self.executor.run_job(&set, false, move |set| set.list_handoff_contents(key)).await?;
-        let mut parent = None;
         for batch in contents.chunks(BATCH_LENGTH_MAX) {
             let create_name = |info: &deltastore_store::ContentInfo| ContentName {
                 key,
                 content: info.content,
-                parent: parent.replace(info.content.hash),
+                parent: info.base,
             };
             let request = AcceptHandoff {
                 source: self.rpc.name.clone(),

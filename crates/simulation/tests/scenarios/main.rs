@@ -11,6 +11,7 @@ mod deadlines;
 mod depot_log;
 mod disks;
 mod found_damage;
+mod handoff;
 mod large_messages;
 mod membership;
 mod parity;
