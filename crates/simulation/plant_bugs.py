@@ -456,6 +456,13 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         ["budget_keeps_the_most_recently_used_chains"],
         [(SPARES, "contents.get_content_bytes() > budget", "false")],
     ),
+    "release-superseded-encodings-at-once": (
+        [
+            "recompressed_members_outlast_a_crash_of_their_nodes",
+            "handed_off_members_outlast_minutes_and_a_crash",
+        ],
+        [("cluster/src/settings.rs", "retains_superseded: true", "retains_superseded: false")],
+    ),
     "purge-skips-spares": (
         ["purge_erases_spare_copies_also_those_of_an_earlier_start"],
         [("cluster/src/purge/erasure.rs", "self.erase_spares(&contents).await", "()")],

@@ -48,7 +48,7 @@ A hash of slot and source selects the parity node. It reads the source's journal
 Cursors in the sources' logs were rejected on paper: each log would be read eleven times, and a rolled-back disk reuses its addresses.
 
 - **When a piece leaves.** Only once its content is covered in its current form, or its owner has audited and expects no copy. "The source no longer has it" would dissolve an erased node's stripes just when they are needed.
-- **Superseded encodings.** A store keeps their files open for 60 to 120 s after a recompression or a drop, so the other members stay decodable. That needs no pin in compaction and no format. A restart, a purge, or over 128 attachments of a disk in a minute end it early, which is why the fault model excepts purges and membership changes.
+- **Superseded encodings.** In 0.4.0 a store kept their files open for 60 to 120 s, which needed no pin in compaction and no format, and lost versions. They are now [retained](retained-encodings.md) until no stripe has them.
 - **Purge.** It ends the stripes of its contents, and compacts each segment with an earlier record of one. After any error it removes that disk's parity. The other members are covered again at the next poll.
 - **Loss.** A content is not declared lost while a stripe names it, until a repair has tried that stripe.
 

@@ -14,7 +14,7 @@ the disk set, and reads use it. Before an insert or a receipt relies on it, its 
 | durably promoted, whole | An ordinary insert of each link, under the sync of the receipt. Its rebuild is deferred. Repair never promotes. | `promotion-without-sync` |
 | checked before use | The owner confirms each stored link by BLAKE3, base and target. Reads and the promotion check the checksums, and the save rebuilds through the chain. | `spare-without-digest`, `spare-promoted-unchecked` |
 | gives its space to saves | `SharedVolume` reports derived bytes as free, and removes them when a write meets a full disk. So no reserve check changed. | `spares-keep-their-space`, `spares-leave-no-margin`, `spares-exceed-their-budget` |
-| obeys purges | The eraser drops the key and leaves a tombstone. A start removes every file, so no old disk brings one back. | `purge-skips-spares`, `start-keeps-spare-files`, `purged-link-becomes-a-spare` |
+| obeys purges | The eraser purges that store like any other. A start removes every file, so no old disk brings one back. | `purge-skips-spares`, `start-keeps-spare-files`, `purged-link-becomes-a-spare` |
 
 The eleven bugs were run from one build, each behind an environment variable; `plant_bugs.py` has the same edits. A fifth of the random seeds have no spares, a fifth a budget of 100 KiB, and in a fifth their files are damaged at every site.
 1,200 seeds had one violation, [without spares](../bugs/storage/late-failing-fetch-misses-review.md). The durability checker now also requires the client's own site.

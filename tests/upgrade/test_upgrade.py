@@ -19,7 +19,7 @@ from deltastore import Client
 # The newest format of both log segments and workspace states that the release reads.
 RELEASE_FORMAT = {"0.1.0": 1, "0.2.0": 2, "0.3.0": 3, "0.3.1": 4, "0.4.0": 5}[RELEASE_VERSION]
 # The formats that this checkout writes.
-SEGMENT_FORMAT = 5
+SEGMENT_FORMAT = 6
 WORKSPACE_FORMAT = 5
 requires_depot_log = pytest.mark.skipif(
     RELEASE_VERSION == "0.1.0", reason="0.1.0 has no change numbers, locks or pins"

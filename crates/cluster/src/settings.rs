@@ -86,6 +86,7 @@ impl Settings {
             reserved_free_bytes: self.get_reserved_free_bytes(),
             reencode_size_max: self.reencode_size_max,
             stores_damage_marks: true,
+            retains_superseded: true,
             ..ContentOptions::default()
         }
     }

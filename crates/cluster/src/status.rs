@@ -166,6 +166,7 @@ impl StatusReporter {
             unnamed_bytes: self.unnamed.get_stored_bytes(),
             parity_bytes: self.parity.get_disk_bytes(),
             parity_lag_ms: self.parity.get_lag(&view).map(|lag| lag.as_millis() as u64),
+            has_parity_gap: self.parity.has_gap(&view, self.eraser.get_erased_count()),
             parity_decoded_bytes: self.parity_rebuild.get_decoded_bytes(),
             is_restoring: self.rpc.history.is_restoring(),
             is_abandoned,

@@ -32,6 +32,23 @@ pub(crate) fn copy_disk(source: &MemoryDisk) -> MemoryDisk {
     disk
 }
 
+impl Machine {
+    /// Returns the stores of each mounted content disk, and of the data directory.
+    pub(crate) fn open_durable_contents(&self) -> Vec<ContentStore> {
+        let options = ContentOptions {
+            cache: ContentCache::new(0),
+            index_cache_bytes: 1 << 18,
+            retains_superseded: true,
+            ..Default::default()
+        };
+        let open_store = |disk: &MemoryDisk| {
+            let disk = copy_disk(disk).mount();
+            ContentStore::open(disk, options.clone()).expect("a store always opens")
+        };
+        self.list_mounted_disks().iter().map(open_store).collect()
+    }
+}
+
 impl DurableStores {
     fn open(machine: &Machine, layout: &Layout) -> Self {
         let disk = copy_disk(&machine.disk);
@@ -39,17 +56,7 @@ impl DurableStores {
         let options =
             CatalogOptions { partition_count, cache_bytes: 1 << 18, ..Default::default() };
         let catalog = Catalog::open(disk.mount(), options, 1).expect("a catalog always opens");
-        let options = ContentOptions {
-            cache: ContentCache::new(0),
-            index_cache_bytes: 1 << 18,
-            ..Default::default()
-        };
-        let volumes = machine.list_volumes().into_iter().filter(|volume| volume.is_mounted());
-        let disks = volumes.map(|volume| copy_disk(&volume.disk)).chain([disk]);
-        let open_store = |disk: MemoryDisk| {
-            ContentStore::open(disk.mount(), options.clone()).expect("a store always opens")
-        };
-        Self { catalog, contents: disks.map(open_store).collect() }
+        Self { catalog, contents: machine.open_durable_contents() }
     }
 
     fn has_record(&self, id: VersionId) -> bool {

@@ -78,6 +78,7 @@ pub mod request_kind {
     pub const FIND_ENCODINGS: u8 = 179;
     pub const LIST_ENCODING_CHANGES: u8 = 175;
     pub const LIST_ENCODINGS: u8 = 176;
+    pub const DESCRIBE_ENCODINGS: u8 = 177;
     pub const READ_PIECES: u8 = 178;
     pub const GET_SINGLE_HEADS: u8 = 210;
 }

@@ -1,5 +1,7 @@
 //! The fault that only parity survives, and the checks of parity on copies of the disks.
 
+mod coverage;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -18,7 +20,7 @@ use crate::world::{Machine, World};
 const NODE_COUNT_MIN: usize = 3;
 
 impl Machine {
-    fn list_mounted_disks(&self) -> Vec<MemoryDisk> {
+    pub(crate) fn list_mounted_disks(&self) -> Vec<MemoryDisk> {
         let volumes = self.list_volumes().into_iter().filter(|volume| volume.is_mounted());
         volumes.map(|volume| volume.disk.clone()).chain([self.disk.clone()]).collect()
     }
@@ -65,7 +67,7 @@ impl SiteCopy<'_> {
         let others = self.parity.iter().filter(|(node, _)| **node != piece.node);
         let stripes = others
             .flat_map(|(_, stores)| stores)
-            .filter_map(|store| store.read_stripe(piece).ok()?);
+            .flat_map(|store| store.read_stripes(piece).unwrap_or_default());
         stripes.into_iter().any(|(members, mut sum)| {
             for member in members.iter().filter(|member| self.read_piece(&member.piece).is_none()) {
                 tracing::info!("a stripe has a member that no node stores: {member:?}");

@@ -120,6 +120,8 @@ pub fn run_seed(seed: u64) -> Report {
         }
     };
     run_configured(seed, &node_counts, configure, async |world| {
+        let checked = world.clone();
+        tokio::task::spawn_local(async move { checked.check_coverage().await });
         run_random_scenario(world, seed).await
     })
 }

@@ -31,6 +31,7 @@ mod recompress;
 mod record;
 mod repair;
 mod replay;
+mod retention;
 mod scrub;
 mod slots;
 mod spool;
@@ -70,6 +71,7 @@ use self::read_ahead::BlockPool;
 use self::record::{ContentId, LogRecord};
 pub(crate) use self::record::{decode_number_key, decode_value, encode_number_key, encode_value};
 pub use self::repair::DamagedBase;
+pub use self::retention::RetainedEncoding;
 pub use self::scrub::ScrubCursor;
 pub use self::slots::SlotSummary;
 pub(crate) use self::spool::Attachment;
@@ -271,7 +273,6 @@ impl ContentStore {
     pub fn finish_drop(&self, ticket: DropTicket) -> Result<bool> {
         ticket.drop_if_valid(|key| {
             let entries = self.storage.list_entries(key)?;
-            entries.iter().for_each(|entry| self.retain_encoding(entry));
             let append_drop = || self.storage.lock_writer()?.append_drop(key);
             match append_drop() {
                 Err(StoreError::Full) => {

@@ -26,6 +26,6 @@ pub use content::{
     Announcement, CheckedBase, Confirmation, ContentInfo, ContentInput, ContentOptions,
     ContentStatistics, ContentStore, DamagedBase, DeferredContent, DeferredCursor, DeltaKinds,
     DropTicket, Encoded, EncodingInfo, IncomingEncoding, IncomingRebuild, InsertRequest, Inserted,
-    Links, Origin, RebuildPass, RebuildState, ScrubCursor, SlotSummary,
+    Links, Origin, RebuildPass, RebuildState, RetainedEncoding, ScrubCursor, SlotSummary,
 };
 pub use error::{Result, StoreError};

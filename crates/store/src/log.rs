@@ -34,7 +34,7 @@ use crate::error::is_medium_error;
 use crate::{Result, StoreError};
 
 pub const RECORD_BYTES_MAX: usize = 64 << 20;
-const FORMAT_VERSION: u64 = 5;
+const FORMAT_VERSION: u64 = 6;
 /// Covers a typical catalog record, so that it takes one read.
 const RECORD_BYTES_HINT: usize = 320;
 /// The unit in which the page cache reads, and so fails.

@@ -17,9 +17,9 @@ use deltastore_runtime::Disk;
 use parking_lot::{Mutex, RwLock};
 
 use self::maintenance::Maintenance;
-use self::stripe::has_purged_member;
 pub use self::stripe::{
-    Member, PIECE_BYTES, Piece, PieceLocation, PurgeFilter, STRIPE_WIDTH, Stripe, xor_into,
+    Member, PIECE_BYTES, Piece, PieceLocation, PurgeFilter, STRIPE_WIDTH, Stripe,
+    has_purged_member, xor_into,
 };
 use self::tables::{Header, Tables};
 use crate::{Result, SlotSummary, StoreError};
@@ -99,7 +99,12 @@ impl ParityStore {
         self.purged_stripe_count.load(Ordering::SeqCst)
     }
 
-    fn record_loss(&self) {
+    pub fn record_purged_stripe(&self) {
+        self.purged_stripe_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    /// Increases `get_loss_count`, also for stripes that no longer decode their members.
+    pub fn record_loss(&self) {
         self.loss_count.fetch_add(1, Ordering::SeqCst);
     }
 
@@ -193,7 +198,7 @@ impl ParityStore {
     }
 
     /// Applies `edits` durably, and returns for each whether it did. An edit is skipped if its stripe has
-    /// changed or is damaged, or if it would store a piece of a content that `is_purged`.
+    /// changed or is damaged, or if it would store a piece that discloses a content that `is_purged`.
     pub fn apply_edits(&self, edits: &[StripeEdit], is_purged: PurgeFilter) -> Result<Vec<bool>> {
         let _writer = self.writer.lock();
         self.open_tables(true)?;
@@ -270,21 +275,41 @@ impl ParityStore {
         self.access_tables(|tables| tables.locate_content(id))
     }
 
-    /// Returns the members and the parity of an intact stripe that has `piece`.
-    pub fn read_stripe(&self, piece: &Piece) -> Result<Option<(Vec<Member>, Vec<u8>)>> {
+    /// Returns the covered pieces of the contents `ids`. No crash brings back any other.
+    pub fn list_durable_pieces(&self, ids: &[(StorageKey, ContentHash)]) -> Result<Vec<Piece>> {
+        let _writer = self.writer.lock();
+        self.update_tables(|tables| {
+            tables.log.sync()?;
+            let mut pieces = Vec::new();
+            for &id in ids {
+                for PieceLocation { address, .. } in tables.locate_content(id)? {
+                    let members =
+                        tables.get_stripe(address)?.into_iter().flat_map(|stripe| stripe.members);
+                    let members = members.map(|member| member.piece);
+                    pieces.extend(members.filter(|piece| piece.encoding.get_id() == id));
+                }
+            }
+            Ok(pieces)
+        })
+    }
+
+    /// Returns the members and the parity of each intact stripe that has `piece`. There are several
+    /// after a replay that lacked the record which ended one.
+    pub fn read_stripes(&self, piece: &Piece) -> Result<Vec<(Vec<Member>, Vec<u8>)>> {
         self.access_tables(|tables| {
-            let mut previous = Vec::new();
-            // An edit or a compaction may move the stripe between the lookup and the read.
+            let (mut previous, mut stripes) = (Vec::new(), Vec::new());
+            // An edit or a compaction may move a stripe between the lookup and the read.
             loop {
                 let locations = tables.locate_piece(piece)?;
                 if locations == previous {
-                    return Ok(None);
+                    return Ok(stripes);
                 }
+                stripes.clear();
                 for location in &locations {
                     if let Some(stripe) = tables.get_stripe(location.address)?
                         && let Some(parity) = self.read_current_parity(tables, &stripe)?
                     {
-                        return Ok(Some((stripe.members, parity)));
+                        stripes.push((stripe.members, parity));
                     }
                 }
                 previous = locations;

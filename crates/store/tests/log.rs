@@ -288,9 +288,9 @@ fn encode_segment_start(address: u64, format_version: u8) -> Vec<u8> {
 #[test]
 fn newer_segment_version_is_refused() {
     let disk = MemoryDisk::new(0).mount();
-    disk.open_file(FIRST_SEGMENT).unwrap().write_all_at(&encode_segment_start(0, 6), 0).unwrap();
+    disk.open_file(FIRST_SEGMENT).unwrap().write_all_at(&encode_segment_start(0, 7), 0).unwrap();
     let error = Log::open(disk, "test", SEGMENT_BYTES, 0).err().unwrap();
-    assert!(error.to_string().contains("format_version=6"), "{error}");
+    assert!(error.to_string().contains("format_version=7"), "{error}");
 }
 
 #[test]
@@ -304,7 +304,7 @@ fn first_append_to_a_version_1_log_starts_a_segment_of_the_current_version() {
         log.sync().unwrap();
         assert_eq!(log.list_sealed_segments().len(), 1);
         let location = log.locate(address).unwrap();
-        let expected = encode_segment_start(address - location.offset, 5);
+        let expected = encode_segment_start(address - location.offset, 6);
         let mut actual = vec![0; expected.len()];
         location.file.read_exact_at(&mut actual, 0).unwrap();
         assert_eq!(actual, expected);

@@ -119,7 +119,7 @@ impl Fixture {
         let mut covered_bytes = BTreeMap::<_, u64>::new();
         for stripe in self.list_stripes() {
             let (members, mut sum) =
-                self.store.read_stripe(&stripe.members[0].piece).unwrap().unwrap();
+                self.store.read_stripes(&stripe.members[0].piece).unwrap().remove(0);
             members.iter().for_each(|member| {
                 xor_into(&mut sum, &self.pieces[&member.piece.encoding.get_id()])
             });
@@ -258,4 +258,40 @@ fn released_stripes_do_not_return_after_a_crash() {
         assert_eq!(fixture.list_covered(), expected, "seed={seed}");
         fixture.check_stripes();
     }
+}
+
+#[test]
+fn stripe_that_a_damaged_record_has_replaced_does_not_return_after_a_crash() {
+    let mut fixture = Fixture::new(0);
+    // A full memtable or a compaction would cause a checkpoint too.
+    let options = ParityOptions { memtable_bytes: 1 << 20, segment_bytes: 1 << 20, ..OPTIONS };
+    fixture.store = ParityStore::new(fixture.disk.mount(), options);
+    for (node, byte) in [(0, 1), (1, 2)] {
+        let member = create_member(node, &[byte; 500]);
+        fixture.pieces.insert(member.piece.encoding.get_id(), vec![byte; 500].into());
+        assert!(fixture.apply_edit(fixture.list_stripes().pop(), member));
+    }
+    let find_parity = |(name, bytes): (String, Vec<u8>)| {
+        Some((name, bytes.windows(500).position(|window| window == [1 ^ 2; 500])?))
+    };
+    let (name, offset) = fixture.disk.take_snapshot().into_iter().find_map(find_parity).unwrap();
+    fixture.disk.flip_byte(&name, offset as u64);
+    fixture.scrub_and_repair();
+    assert_eq!(fixture.list_stripes(), []);
+    fixture.reopen_after_crash();
+    assert_eq!(fixture.list_stripes(), []);
+}
+
+#[test]
+fn purge_erases_the_stripes_of_a_delta_on_its_content() {
+    let mut fixture = Fixture::new(0);
+    let (mut member, base) = (create_member(0, &[1; 500]), ContentHash([2; _]));
+    member.piece.encoding.base = Some(base);
+    fixture.pieces.insert(member.piece.encoding.get_id(), vec![1; 500].into());
+    assert!(fixture.apply_edit(None, member.clone()));
+    fixture.purged.insert((member.piece.encoding.key, base));
+    fixture.erase_purged();
+    assert!(!fixture.apply_edit(None, member));
+    let has_delta = |file: &Vec<u8>| file.windows(500).any(|window| window == [1; 500]);
+    assert!(!fixture.disk.take_snapshot().values().any(has_delta));
 }

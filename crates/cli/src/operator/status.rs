@@ -319,7 +319,9 @@ fn describe_parity<'a>(statuses: impl Iterator<Item = &'a StatusReply>) -> Optio
     let lag_ms = statuses.iter().filter_map(|status| status.parity_lag_ms).max()?;
     let size = format_bytes(statuses.iter().map(|status| status.parity_bytes).sum());
     let lag = format_duration(lag_ms.div_ceil(1000));
-    Some(format!("{size} of the free space hold parity, which is {lag} behind"))
+    let has_gap = statuses.iter().any(|status| status.has_parity_gap);
+    let gap = if has_gap { ", and covers less until it has followed a purge" } else { "" };
+    Some(format!("{size} of the free space hold parity, which is {lag} behind{gap}"))
 }
 
 fn describe_site(reply: &ClusterReply, site: &Site, text: &mut String) {

@@ -22,6 +22,7 @@ mod registry;
 mod relay;
 mod single_encoding;
 mod spare_receiver;
+mod spare_renewal;
 mod spare_sender;
 
 pub use chunks::Chunk;
@@ -51,6 +52,7 @@ pub use relay::{
 };
 pub use single_encoding::StreamedEncoding;
 pub(crate) use spare_receiver::{
-    SelectMissingLinks, SpareMaintenanceWorker, SpareReceiver, StoreSpares,
+    GetSpareGeneration, SelectMissingLinks, SpareMaintenanceWorker, SpareReceiver, StoreSpares,
 };
+pub(crate) use spare_renewal::SpareRenewalWorker;
 pub(crate) use spare_sender::{SpareSender, SpareSenderWorker};

@@ -25,6 +25,19 @@ const PURGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 const MAINTENANCE_DELAY: Duration = Duration::from_millis(100);
 
+/// Returns a value that changes when the receiver loses all of its spare copies.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetSpareGeneration;
+
+impl Request for GetSpareGeneration {
+    type Handler = SpareReceiver;
+    type Reply = u64;
+
+    async fn serve(self, receiver: &Arc<SpareReceiver>, _: &Arc<View>) -> Outcome<u64> {
+        Ok(receiver.store.spares.get_generation())
+    }
+}
+
 /// Returns for each chain how many of its last links the receiver lacks and accepts.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SelectMissingLinks(pub(super) Vec<(StorageKey, ChainLinks)>);

@@ -1,5 +1,6 @@
 //! An owner's side of spare copies: it sends the stored chains of the contents in use to their first
-//! fallback holders. Nothing waits for that, and after a failure only the next use tries again.
+//! fallback holders. Nothing waits for that, and after a failure only the next use or
+//! `spare_renewal` tries again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::worker::{Worker, WorkerState};
 
 /// Lets the uses of one change share their requests.
 const BATCH_DELAY: Duration = Duration::from_millis(10);
-const BATCH_LENGTH: usize = 512;
+pub(super) const BATCH_LENGTH: usize = 512;
 /// The keys with long links that are sent at a time, and that wait for that.
 const LONG_TRANSFER_COUNT: usize = 4;
 const WAITING_KEY_COUNT_MAX: usize = 1024;
@@ -30,11 +31,19 @@ const WAITING_KEY_COUNT_MAX: usize = 1024;
 /// The hashes and the stored bytes of the links of a chain, its snapshot first.
 pub(super) type ChainLinks = Vec<(ContentHash, u64)>;
 
+/// Returns the node that keeps the spare copies of `key`, if this node owns it.
+pub(super) fn find_fallback(view: &View, key: StorageKey) -> Option<Arc<Peer>> {
+    match &view.get_holders(view.get_site(), key)[..] {
+        [owner, fallback, ..] if owner.is_self => Some(fallback.clone()),
+        _ => None,
+    }
+}
+
 #[derive(new)]
 pub(crate) struct SpareSender {
     executor: Arc<Executor>,
-    rpc: Arc<Rpc>,
-    store: Arc<ContentDisks>,
+    pub(super) rpc: Arc<Rpc>,
+    pub(super) store: Arc<ContentDisks>,
     payloads: Arc<Payloads>,
     /// The keys whose links a task is sending. Their later uses wait in the queue.
     #[new(default)]
@@ -44,16 +53,18 @@ pub(crate) struct SpareSender {
 }
 
 impl SpareSender {
+    /// Returns whether so many long transfers wait that a further batch might not fit beside new uses.
+    pub(super) fn has_backlog(&self) -> bool {
+        self.busy_keys.lock().len() + BATCH_LENGTH > WAITING_KEY_COUNT_MAX * 3 / 4
+    }
+
     /// Returns whether the queue had any content.
     async fn send_batch(self: &Arc<Self>) -> bool {
         let busy_keys = self.busy_keys.lock().clone();
         let ids = self.store.uses.take_contents(BATCH_LENGTH, |key| !busy_keys.contains(&key));
         let (view, mut groups) = (&self.rpc.get_view(), BTreeMap::<Name, Vec<ContentId>>::new());
         for &id in &ids {
-            if let [owner, fallback, ..] = &view.get_holders(view.get_site(), id.0)[..]
-                && owner.is_self
-                && !fallback.is_silent()
-            {
+            if let Some(fallback) = find_fallback(view, id.0).filter(|peer| !peer.is_silent()) {
                 groups.entry(fallback.name.clone()).or_default().push(id);
             }
         }
@@ -67,7 +78,7 @@ impl SpareSender {
         !ids.is_empty()
     }
 
-    async fn send_chains(
+    pub(super) async fn send_chains(
         self: &Arc<Self>,
         view: &Arc<View>,
         peer: Arc<Peer>,

@@ -8,12 +8,11 @@ use std::time::Duration;
 use deltastore_model::{ContentHash, StorageKey};
 use deltastore_runtime::Disk;
 use deltastore_store::parity::{ParityOptions, ParityStore, Piece};
-use deltastore_store::{ContentOptions, ContentStore, Result};
+use deltastore_store::{ContentOptions, Result};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::volume::{DerivedData, SharedVolume};
-use crate::storage::Storage;
 
 /// Parity's segments, index cache and memtable are those of the contents divided by this.
 const SHARE_DIVISOR: usize = 4;
@@ -25,7 +24,6 @@ type ContentId = (StorageKey, ContentHash);
 pub(crate) struct DiskParity {
     store: ParityStore,
     disk: Arc<dyn Disk>,
-    contents: Arc<Storage<ContentStore>>,
     volume: Arc<SharedVolume>,
     segment_bytes: u64,
     /// The contents whose rebuild from this parity has failed, with the time of that.
@@ -42,12 +40,7 @@ impl Deref for DiskParity {
 
 impl DiskParity {
     /// `disk` is the raw disk of `volume`, with the timeouts of a content disk.
-    pub fn new(
-        contents: Arc<Storage<ContentStore>>,
-        volume: Arc<SharedVolume>,
-        disk: Arc<dyn Disk>,
-        options: &ContentOptions,
-    ) -> Self {
+    pub fn new(volume: Arc<SharedVolume>, disk: Arc<dyn Disk>, options: &ContentOptions) -> Self {
         let segment_bytes = options.segment_bytes / SHARE_DIVISOR as u64;
         let options = ParityOptions {
             index_cache_bytes: options.index_cache_bytes / SHARE_DIVISOR,
@@ -55,7 +48,7 @@ impl DiskParity {
             segment_bytes,
         };
         let store = ParityStore::new(disk.clone(), options);
-        Self { store, disk, contents, volume, segment_bytes, undecodable: Mutex::default() }
+        Self { store, disk, volume, segment_bytes, undecodable: Mutex::default() }
     }
 
     /// The volume's own call has no timeout, so it follows one that has.
@@ -73,15 +66,6 @@ impl DiskParity {
     /// Releases some space if the volume is short of it, and returns whether it still may be.
     pub fn shrink_to_fit(&self) -> bool {
         self.read_headroom().is_ok_and(|headroom| headroom < 0) && self.release_space()
-    }
-
-    /// Lets the store of the contents retain superseded encodings if `retains` and there is space.
-    pub fn update_retention(&self, retains: bool, starts_generation: bool) {
-        if !retains || self.read_available_bytes() == 0 {
-            self.contents.release_retained(false);
-        } else if starts_generation {
-            self.contents.rotate_retained();
-        }
     }
 
     /// Returns the first piece of each encoding of a content that has a stripe here.
@@ -120,6 +104,6 @@ impl DerivedData for DiskParity {
     }
 
     fn release_space(&self) -> bool {
-        self.contents.release_retained(false) || self.store.release_space()
+        self.store.release_space()
     }
 }

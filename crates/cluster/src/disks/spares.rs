@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use deltastore_model::{ContentHash, StorageKey};
 use deltastore_store::{ContentOptions, ContentStore, StoreError};
@@ -103,6 +104,8 @@ pub(crate) struct Spares {
     store: RwLock<Option<Arc<SpareStore>>>,
     /// Held while a store is opened.
     opening: Mutex<()>,
+    /// Random at a start, and changed whenever all spare copies are discarded.
+    generation: AtomicU64,
 }
 
 impl Spares {
@@ -114,8 +117,8 @@ impl Spares {
         file_names: &[String],
     ) -> Self {
         let volume: &SharedVolume = &data_disk.volume;
-        let files =
-            SpareFiles::new(volume.get_raw_disk().clone(), file_names, executor.generate_random());
+        let start_id = executor.generate_random();
+        let files = SpareFiles::new(volume.get_raw_disk().clone(), file_names, start_id);
         volume.register_derived(Arc::downgrade(&files) as _);
         let options = settings.create_content_options(data_disk.store.get_cache().clone(), 1);
         let options = ContentOptions {
@@ -125,10 +128,16 @@ impl Spares {
             padding_bytes_max: 0,
             reserved_free_bytes: 0,
             stores_damage_marks: false,
+            retains_superseded: false,
             ..options
         };
         let (bytes_max, store, opening) = (settings.spare_bytes_max, None.into(), ().into());
-        Self { executor, data_disk, files, options, bytes_max, store, opening }
+        let generation = start_id.into();
+        Self { executor, data_disk, files, options, bytes_max, store, opening, generation }
+    }
+
+    pub fn get_generation(&self) -> u64 {
+        self.generation.load(Ordering::Relaxed)
     }
 
     pub fn is_enabled(&self) -> bool {
@@ -167,7 +176,8 @@ impl Spares {
         let (volume, parity) = (data_disk.volume.clone(), data_disk.parity.clone());
         let disk = ContentDisk::new(None, store.into(), volume, parity, Box::new(|| 0), 0);
         let store = Arc::new(SpareStore { disk, directory, order: Mutex::default() });
-        let _previous = self.store.write().replace(store.clone());
+        let previous = self.store.write().replace(store.clone());
+        self.generation.fetch_add(previous.is_some().into(), Ordering::Relaxed);
         Ok(store)
     }
 
@@ -206,6 +216,7 @@ impl Spares {
         let _opening = self.opening.lock();
         self.files.close_directory();
         let _previous = self.store.write().take();
+        self.generation.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Removes the files of discarded stores and of earlier starts, and makes all removals durable.

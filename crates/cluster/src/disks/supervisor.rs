@@ -279,8 +279,7 @@ impl DiskSupervisor {
         let (id, free_bytes) = (Some(volume.label.disk_id), volume.free_bytes.clone());
         let read_free_bytes = Box::new(move || free_bytes.load(Ordering::Relaxed));
         let store = Arc::new(store);
-        let parity =
-            Arc::new(DiskParity::new(store.clone(), volume.disk.clone(), parity_disk, &options));
+        let parity = Arc::new(DiskParity::new(volume.disk.clone(), parity_disk, &options));
         let mut disk = ContentDisk::new(
             id,
             store,

@@ -105,7 +105,7 @@ define_components! {
         executor: Executor = [], host, JobQueues::new(settings.job_memory_bytes as u64);
         catalog: Storage<Catalog> = [executor, name], stores.catalog;
         data_store: Storage<ContentStore> = [executor, name], stores.content;
-        data_parity: DiskParity = [data_store, volume], volume.get_raw_disk().clone(),
+        data_parity: DiskParity = [volume], volume.get_raw_disk().clone(),
             &settings.create_content_options(data_store.get_cache().clone(), options.content_directories.len());
         data_disk: ContentDisk = [], None, data_store.clone(), volume.clone(), data_parity.clone(),
             create_free_bytes_reader(disk.clone()), settings.get_reserved_free_bytes();

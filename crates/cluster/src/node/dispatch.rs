@@ -19,8 +19,9 @@ use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
 use crate::content::{
     AnnounceLoss, CancelPush, ConfirmContents, ExportContents, ExportForSignature, ExportLink,
-    GetSignature, HashPart, ListLinks, PreloadBase, PushChunk, ReadChunk, ReadPayload, RelayUpload,
-    ReleasePayload, SelectAbsent, SelectHeldKeys, SelectMissingLinks, StoreSpares,
+    GetSignature, GetSpareGeneration, HashPart, ListLinks, PreloadBase, PushChunk, ReadChunk,
+    ReadPayload, RelayUpload, ReleasePayload, SelectAbsent, SelectHeldKeys, SelectMissingLinks,
+    StoreSpares,
 };
 use crate::depot_log::{
     CheckBranch, ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches,
@@ -30,7 +31,7 @@ use crate::inspect::{ListContents, VerifyContent};
 use crate::membership::{IsDrained, MeasureLoad};
 use crate::parity::{
     DecodePieces, DescribeEncodings, FindEncodings, ListEncodingChanges, ListEncodings,
-    MarkUndecodable, ReadPieces, SelectCovered,
+    ListStripedEncodings, MarkUndecodable, ReadPieces, RecordMemberLoss, SelectCovered,
 };
 use crate::repair::{
     AcceptHandoff, CompareInventory, CompareSlots, GetRebuildStates, IsRebuilding,
@@ -137,6 +138,7 @@ define_request_kinds! {
     148 => AnnounceLoss at content_reader,
     165 => SelectMissingLinks at spare_receiver,
     166 => StoreSpares at spare_receiver,
+    184 => GetSpareGeneration at spare_receiver,
     167 => ProbePeer at rpc,
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
@@ -180,6 +182,8 @@ define_request_kinds! {
     180 => SelectCovered at parity_decoder,
     181 => DecodePieces at parity_decoder,
     182 => MarkUndecodable at parity_decoder,
+    183 => ListStripedEncodings at parity_decoder,
+    185 => RecordMemberLoss at parity_decoder,
     130 => FindFeedStart at catalog_reader,
     131 => FindSharedNumber at trees,
     132 => StageChange at replicator,

@@ -10,11 +10,11 @@ use super::components::{Node, NodeOptions};
 use super::disks::start_disk_workers;
 use crate::audit::PassKind;
 use crate::consensus::LayoutFileWorker;
-use crate::content::{ExpiryWorker, SpareMaintenanceWorker, SpareSenderWorker};
+use crate::content::{ExpiryWorker, SpareMaintenanceWorker, SpareRenewalWorker, SpareSenderWorker};
 use crate::depot_log::NumberingWorker;
 use crate::disks::SharedVolume;
 use crate::membership::MembershipWorker;
-use crate::parity::{ParityWorker, Upkeep};
+use crate::parity::{ParityWorker, RetentionWorker, Upkeep};
 use crate::purge::{ErasureWorker, PurgeLoader, UnnamedWorker};
 use crate::repair::{
     DamageWorker, DeferredRebuildWorker, DuplicateWorker, FETCHER_COUNT, FetchReviewWorker,
@@ -99,6 +99,9 @@ impl Node {
             missing.clone(),
         ));
         workers.start_worker(SpareSenderWorker::new(self.spare_sender.clone()));
+        if store.spares.is_enabled() {
+            workers.start_worker(SpareRenewalWorker::new(self.spare_sender.clone()));
+        }
         workers.start_worker(SpareMaintenanceWorker::new(self.spare_receiver.clone()));
         workers.start_worker(DamageWorker::new(damage.clone()));
         workers.start_worker(FetchReviewWorker::new(damage.clone()));
@@ -122,6 +125,7 @@ impl Node {
             self.parity.clone(),
             Upkeep::new(Duration::from_secs(settings.scrub_interval_s.clamp(1, u32::MAX.into()))),
         ));
+        workers.start_worker(RetentionWorker::new(rpc.clone(), self.parity.clone()));
         if settings.recompresses {
             workers.start_worker(RecompressionWorker::new(
                 executor.clone(),

@@ -1,6 +1,6 @@
 //! Which node holds the parity of another node's contents in a slot.
 
-use deltastore_model::{Name, NodeEntry, NodeState, Site};
+use deltastore_model::{Name, NodeEntry, NodeState, Site, StorageKey};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// With fewer active nodes, parity would be a second copy.
@@ -23,9 +23,12 @@ pub(super) fn has_parity(site: &Site) -> bool {
     list_active_nodes(site).count() >= NODE_COUNT_MIN
 }
 
-/// Returns the node that covers the contents that `source` stores in `slot`.
+/// Returns the node that covers the contents that `source` stores in `slot`. That is never the slot's
+/// owner, whose loss after a handoff would take both the content and its stripe.
 pub(super) fn find_parity_node<'a>(site: &'a Site, source: &str, slot: u16) -> Option<&'a Name> {
-    let others = list_active_nodes(site).filter(|node| *node.name != *source);
+    let owner = &site.get_owner(StorageKey::create_slot_start(slot)).name;
+    let others =
+        list_active_nodes(site).filter(|node| *node.name != *source && node.name != *owner);
     let best = others.min_by_key(|node| compute_rank(node, slot));
     best.filter(|_| has_parity(site)).map(|node| &node.name)
 }

@@ -57,7 +57,9 @@ impl ParityStores {
         let ((node, id), encoding) = target;
         let lists = self.access_all(|disk| Ok((disk.clone(), disk.locate_content(*id)?)))?;
         let (mut indexes, mut stale) = (BTreeSet::new(), Vec::new());
-        for (disk, locations) in lists {
+        for (disk, mut locations) in lists {
+            // Of duplicates the newest stays, since a replay may have revived the others.
+            locations.sort_by_key(|location| std::cmp::Reverse(location.address));
             for location in locations.into_iter().filter(|location| location.node == *node) {
                 let fingerprint = encoding.as_ref().map(EncodingInfo::compute_fingerprint);
                 if fingerprint != Some(location.fingerprint) || !indexes.insert(location.index) {
@@ -189,10 +191,11 @@ impl Coverage<'_> {
     /// The encodings of `targets` are covered.
     async fn remove_stale(&self, targets: Vec<Target>, remainder: &mut Remainder) -> Outcome<()> {
         let Self { rpc, view, stores } = self;
-        let has_stale = |stores: &ParityStores, target: &Target| {
-            stores.list_stale(target).map(|stale| !stale.is_empty())
+        // A content that left its source before it had a stripe holds back the reported coverage too.
+        let is_open = |stores: &ParityStores, target: &Target| {
+            stores.list_stale(target).map(|stale| !stale.is_empty() || target.1.is_none())
         };
-        let mut targets = stores.executor.filter_in_steps(stores, targets, has_stale).await?;
+        let mut targets = stores.executor.filter_in_steps(stores, targets, is_open).await?;
         let departed = targets.iter().filter(|(_, encoding)| encoding.is_none());
         let (released, unanswered) =
             self.select_released(departed.map(|((_, id), _)| *id).collect()).await;

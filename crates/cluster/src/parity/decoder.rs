@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use deltastore_model::Name;
 use deltastore_store::EncodingInfo;
-use deltastore_store::parity::{Member, Piece, STRIPE_WIDTH, xor_into};
+use deltastore_store::parity::{Member, Piece, STRIPE_WIDTH, has_purged_member, xor_into};
 use derive_new::new;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,7 +55,7 @@ impl Request for SelectCovered {
     }
 }
 
-/// Returns the bytes of pieces, or `None` for one without a stripe whose other members are readable.
+/// Returns the bytes of pieces, or `None` for one that neither a stripe nor its own node supplies.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct DecodePieces(pub(super) Vec<Piece>);
 
@@ -117,7 +117,7 @@ impl Decoding {
 #[derive(new)]
 pub(crate) struct ParityDecoder {
     rpc: Arc<Rpc>,
-    stores: Arc<ParityStores>,
+    pub(super) stores: Arc<ParityStores>,
 }
 
 impl ParityStores {
@@ -136,24 +136,20 @@ impl ParityStores {
         Ok(indexes)
     }
 
-    fn begin_decoding(&self, piece: &Piece) -> Outcome<Option<Decoding>> {
-        let stripes = self.access_all(|disk| disk.read_stripe(piece))?;
-        let Some((mut others, parity)) = stripes.into_iter().flatten().next() else {
-            return Ok(None);
-        };
-        // After an outage, the stripe may predate a purge that is not yet erased here.
-        if others.iter().any(|member| self.purged.is_durable(member.piece.encoding.get_id())) {
-            return Ok(None);
-        }
-        if self.purged.contains(piece.encoding.get_id()) {
+    /// Returns a decoding for each stripe of `piece`.
+    fn begin_decodings(&self, piece: &Piece) -> Outcome<Vec<Decoding>> {
+        let mut stripes = self.access_all(|disk| disk.read_stripes(piece))?.concat();
+        // After an outage, a stripe may predate a purge that is not yet erased here.
+        stripes
+            .retain(|(members, _)| !has_purged_member(members, &|id| self.purged.is_durable(id)));
+        if !stripes.is_empty() && self.purged.contains(piece.encoding.get_id()) {
             return Err(Failure::NotReady);
         }
-        let index = others.iter().position(|member| member.piece == *piece);
-        Ok(index.map(|index| others.remove(index)).map(|target| Decoding {
-            target,
-            others,
-            parity,
-        }))
+        let begin = |(mut others, parity): (Vec<Member>, _)| {
+            let target = others.remove(others.iter().position(|member| member.piece == *piece)?);
+            Some(Decoding { target, others, parity })
+        };
+        Ok(stripes.into_iter().filter_map(begin).collect())
     }
 }
 
@@ -166,17 +162,40 @@ impl ParityDecoder {
         let ParityStores { executor, purged, .. } = &*self.stores;
         purged.wait_until_loaded().await.map_err(|_| Failure::NotReady)?;
         let begin = move |stores: &ParityStores| {
-            Vec::from_iter(pieces.iter().map(|piece| stores.begin_decoding(piece)))
+            Vec::from_iter(pieces.iter().map(|piece| stores.begin_decodings(piece)))
         };
         let decodings = executor.run_job(&self.stores, false, begin).await;
         let others = decodings.iter().flatten().flatten().flat_map(|decoding| &decoding.others);
         let others = others.map(|member| (member.piece.clone(), Some(member.checksum))).collect();
         let mut others = read_pieces(&self.rpc, view, others).await.into_iter();
-        let finish = move |decoding: Outcome<Option<Decoding>>| {
-            let Some(decoding) = decoding? else { return Ok(None) };
-            let others = others.by_ref().take(decoding.others.len()).collect();
-            decoding.finish(others)
+        let get_target = |decodings: &Outcome<Vec<Decoding>>| {
+            let Member { piece, checksum } = &decodings.as_ref().ok()?.first()?.target;
+            Some((piece.clone(), Some(*checksum)))
         };
-        Ok(executor.run_blocking(move || decodings.into_iter().map(finish).collect()).await)
+        let targets = Vec::from_iter(decodings.iter().map(get_target));
+        let finish = move |decodings: Outcome<Vec<Decoding>>| {
+            let mut outcome = Ok(None);
+            for decoding in decodings? {
+                let others = others.by_ref().take(decoding.others.len()).collect();
+                match (&outcome, decoding.finish(others)) {
+                    (Ok(Some(_)), _) | (_, Ok(None)) => {}
+                    (_, next) => outcome = next,
+                }
+            }
+            outcome
+        };
+        let finish_all = move || Vec::from_iter(decodings.into_iter().map(finish));
+        let mut outcomes = executor.run_blocking(finish_all).await;
+        // A node retains what it has handed off, and the stripe may have a member at the new owner.
+        let failed = outcomes.iter_mut().zip(targets);
+        let failed = failed.filter(|(outcome, _)| !matches!(outcome, Ok(Some(_))));
+        let (failed, targets): (Vec<_>, _) =
+            failed.filter_map(|(outcome, target)| Some((outcome, target?))).unzip();
+        for (outcome, read) in failed.into_iter().zip(read_pieces(&self.rpc, view, targets).await) {
+            if matches!(read, Ok(Some(_))) {
+                *outcome = read;
+            }
+        }
+        Ok(outcomes)
     }
 }

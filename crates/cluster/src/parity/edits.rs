@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltastore_model::Name;
-use deltastore_store::parity::{Member, Piece, STRIPE_WIDTH, Stripe, StripeEdit};
+use deltastore_store::parity::{
+    Member, Piece, STRIPE_WIDTH, Stripe, StripeEdit, has_purged_member,
+};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -38,6 +40,13 @@ impl PlannedEdit {
     fn is_removal(&self) -> bool {
         let mut members = self.stripe.iter().flat_map(|stripe| &stripe.members);
         members.any(|member| self.pieces.iter().any(|(piece, _)| *piece == member.piece))
+    }
+
+    /// An addition passes no checksum, so that it reads no retained encoding.
+    fn list_reads(&self) -> impl Iterator<Item = (Piece, Option<u64>)> {
+        let is_removal = self.is_removal();
+        let pieces = self.pieces.iter().cloned();
+        pieces.map(move |(piece, checksum)| (piece, checksum.filter(|_| is_removal)))
     }
 }
 
@@ -120,10 +129,12 @@ impl ParityStores {
             };
             let count = edits.iter().take_while(fits).count();
             let batch = Vec::from_iter(edits.drain(..count));
-            let pieces = batch.iter().flat_map(|edit| edit.pieces.clone()).collect();
+            let pieces = Vec::from_iter(batch.iter().flat_map(PlannedEdit::list_reads));
+            *self.edited_pieces.lock() = pieces.iter().map(|(piece, _)| piece.clone()).collect();
             let reads = read_pieces(rpc, view, pieces).await;
             let apply = move |stores: &Self| {
                 stores.apply_batch(batch, reads, &mut outcome);
+                stores.edited_pieces.lock().clear();
                 outcome
             };
             outcome = self.executor.run_job(self, false, apply).await;
@@ -140,10 +151,17 @@ impl ParityStores {
     ) {
         let mut reads = reads.into_iter();
         let mut groups = Vec::<(Arc<DiskParity>, Vec<StripeEdit>)>::new();
+        // The disks may predate a purge that this node has yet to read.
+        let is_purged = |id| !self.purged.is_loaded() || self.purged.contains(id);
         for edit in batch {
             let reads = Vec::from_iter(reads.by_ref().take(edit.pieces.len()));
             // Without the bytes of one member, the stripe can decode no other.
             if edit.is_removal() && reads.iter().any(|read| matches!(read, Ok(None))) {
+                let members = edit.stripe.as_ref().map_or(&[][..], |stripe| &stripe.members);
+                match has_purged_member(members, &is_purged) {
+                    true => edit.disk.record_purged_stripe(),
+                    false => edit.disk.record_loss(),
+                }
                 outcome.end_stripe(&edit.disk, edit.stripe);
                 continue;
             }
@@ -165,8 +183,6 @@ impl ParityStores {
                 }
             }
         }
-        // The disks may predate a purge that this node has yet to read.
-        let is_purged = |id| !self.purged.is_loaded() || self.purged.contains(id);
         for (disk, edits) in groups {
             let results = disk.apply_edits(&edits, &is_purged).unwrap_or_else(|error| {
                 tracing::debug!(%error, "stripes were not stored");

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use deltastore_model::{ContentHash, Name, StorageKey};
@@ -139,10 +140,9 @@ pub(crate) struct ParityWorker {
     /// The epoch, the incarnation and the loss digest under which the sources were compared.
     #[new(default)]
     compared_state: Option<(u64, u64, u64)>,
-    /// The stripes that purges had ended by then. Those do not hold back the reported coverage, which
-    /// would stand still for as long as purges follow each other.
-    #[new(default)]
-    purged_stripe_count: u64,
+    /// The stripes that purges had ended by then, and when that count was first read.
+    #[new(value = "(0, Instant::now())")]
+    purged_stripes: (u64, Instant),
     #[new(value = "Instant::now()")]
     next_poll_time: Instant,
     /// The start of the last poll, if every source answered it.
@@ -320,20 +320,20 @@ impl Worker for ParityWorker {
         };
         self.stores.maintain_disks().await;
         let view = &self.rpc.get_view();
+        self.stores.renew_covered_time(view);
         if Instant::now() >= self.next_poll_time {
             for piece in self.upkeep.run_round(&self.stores, view).await {
                 self.sources.entry(piece.node).or_default().defer_content(piece.encoding.get_id());
             }
             let state = Some(self.read_state(view));
-            let set = self.stores.store.get_set();
-            let purged_count =
-                set.disks.iter().map(|disk| disk.parity.get_purged_stripe_count()).sum();
+            let purged_count = self.stores.count_purged_stripes();
             if self.compared_state != state {
                 self.drained_time = None;
                 self.sources.values_mut().for_each(|progress| progress.change_times.clear());
             }
-            if (self.compared_state, self.purged_stripe_count) != (state, purged_count) {
-                (self.compared_state, self.purged_stripe_count) = (state, purged_count);
+            if (self.compared_state, self.purged_stripes.0) != (state, purged_count) {
+                (self.compared_state, self.purged_stripes) =
+                    (state, (purged_count, Instant::now()));
                 self.sources.values_mut().for_each(|progress| progress.is_compared = false);
             }
             self.next_poll_time = Instant::now() + interval;
@@ -354,7 +354,11 @@ impl Worker for ParityWorker {
             if let Some(time) =
                 self.sources.values_mut().map(update).min().unwrap_or(Some(poll_time))
             {
-                *self.stores.coverage.lock() = Some((time, loss_digest));
+                self.stores.set_covered_time(view, time, loss_digest);
+                let (purged_count, count_time) = self.purged_stripes;
+                if time >= count_time {
+                    self.stores.recovered_stripe_count.store(purged_count, Ordering::SeqCst);
+                }
             }
         }
         Ok(if has_work { WorkerState::Busy } else { WorkerState::Idle })

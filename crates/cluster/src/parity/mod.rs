@@ -5,6 +5,7 @@
 //! holds and edits their stripes. So no stripe needs an agreement between nodes.
 //!
 //! `follower` finds what has changed, `coverage` decides what to add and to remove, and `edits` does it.
+//! `retention` keeps a source's superseded encodings until then.
 //! A repair in `rebuild` asks `decoder` at the parity node. `journal/decisions/parity.md` has the reasons.
 
 mod assignment;
@@ -13,6 +14,7 @@ mod decoder;
 mod edits;
 mod follower;
 mod rebuild;
+mod retention;
 mod source;
 mod stores;
 mod upkeep;
@@ -22,6 +24,7 @@ pub(crate) use decoder::{
 };
 pub(crate) use follower::ParityWorker;
 pub(crate) use rebuild::ParityRebuild;
+pub(crate) use retention::{ListStripedEncodings, RecordMemberLoss, RetentionWorker};
 pub(crate) use source::{
     DescribeEncodings, ListEncodingChanges, ListEncodings, ParitySource, ReadPieces,
 };

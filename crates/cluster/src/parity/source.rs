@@ -123,8 +123,13 @@ impl Request for DescribeEncodings {
 
     async fn serve(self, source: &Arc<ParitySource>, view: &Arc<View>) -> Outcome<Self::Reply> {
         let view = view.clone();
+        let (incarnation, set) = (source.holder.get_incarnation(), source.store.get_set());
+        let keys = Vec::from_iter(self.0.iter().map(|(key, _)| *key));
         let describe = move |source: &ParitySource| source.describe_encodings(&view, &self.0);
-        Ok(source.executor.run_job(source, false, describe).await)
+        let states = source.executor.run_job(source, false, describe).await;
+        // A member that a power loss removed would leave its stripe unable to decode the others.
+        set.sync_keys(&keys).await?;
+        source.check_incarnation(incarnation).map(|()| states)
     }
 }
 
@@ -192,6 +197,14 @@ pub(crate) struct ParitySource {
 }
 
 impl ParitySource {
+    /// Fails if a disk may have lost writes since `incarnation` was read.
+    fn check_incarnation(&self, incarnation: u64) -> Outcome<()> {
+        if self.holder.get_incarnation() != incarnation || self.store.needs_recovery() {
+            return Err(Failure::Restarted);
+        }
+        Ok(())
+    }
+
     fn list_changes(&self, view: &View, request: ListEncodingChanges) -> Outcome<EncodingChanges> {
         let incarnation = self.holder.get_incarnation();
         let set = self.store.get_complete_set()?;
@@ -217,9 +230,7 @@ impl ParitySource {
         let summaries = summaries.map(|summaries| {
             summaries.into_iter().filter(|(slot, _)| is_selected(*slot)).collect()
         });
-        if self.holder.get_incarnation() != incarnation || self.store.needs_recovery() {
-            return Err(Failure::Restarted);
-        }
+        self.check_incarnation(incarnation)?;
         Ok(EncodingChanges {
             cursor: ChangeCursor { incarnation, sequences, has_damage },
             ids,

@@ -1,9 +1,13 @@
 //! The parity of all disks of this node: its upkeep, its purges and its status.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use deltastore_model::{Name, NodeEntry, Overrides};
 use deltastore_store::StoreError;
+use deltastore_store::parity::Piece;
 use derive_new::new;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -20,6 +24,16 @@ pub(super) fn convert_error(error: StoreError) -> Failure {
     Failure::Storage(format!("the parity of a disk failed: {error}"))
 }
 
+/// This node covers all that its sources had stored at `time`, while the other fields hold.
+struct CoveredTime {
+    time: Instant,
+    loss_digest: u64,
+    /// A node that leaves takes stripes and members with it, and a content that moves to the node of
+    /// its stripe is not covered. An added node has no stripes, so it changes nothing.
+    nodes: Vec<NodeEntry>,
+    overrides: Overrides,
+}
+
 #[derive(new)]
 pub(crate) struct ParityStores {
     pub(super) executor: Arc<Executor>,
@@ -27,9 +41,17 @@ pub(crate) struct ParityStores {
     pub(super) purged: Arc<PurgedContents>,
     /// The pause between two polls of the other nodes, or `None` if this node keeps no parity.
     pub(super) interval: Option<Duration>,
-    /// This node covers all that its sources had stored at this time, while the loss digest is this one.
     #[new(default)]
-    pub(super) coverage: Mutex<Option<(Instant, u64)>>,
+    coverage: Mutex<Option<CoveredTime>>,
+    /// The result of `count_purged_stripes` whose other members are all covered again.
+    #[new(default)]
+    pub(super) recovered_stripe_count: AtomicU64,
+    /// The nodes that have yet to learn that their stripes may have lost a member of this node.
+    #[new(default)]
+    pub(super) uninformed_nodes: Mutex<BTreeSet<Name>>,
+    /// The pieces of the edits in progress, from before they are read.
+    #[new(default)]
+    pub(super) edited_pieces: Mutex<Vec<Piece>>,
     #[new(value = "Instant::now()")]
     start_time: Instant,
 }
@@ -42,9 +64,47 @@ impl ParityStores {
     /// Returns an upper bound of the age of what this node has yet to cover, or else its uptime.
     pub fn get_lag(&self, view: &View) -> Option<Duration> {
         self.interval.filter(|_| has_parity(view.get_site()))?;
-        let coverage =
-            self.coverage.lock().filter(|&(_, digest)| digest == self.compute_loss_digest());
-        Some(coverage.map_or(self.start_time, |(time, _)| time).elapsed())
+        let time = self.get_covered_time(view).filter(|_| self.uninformed_nodes.lock().is_empty());
+        Some(time.unwrap_or(self.start_time).elapsed())
+    }
+
+    /// Returns whether a purge may have left contents uncovered that are older than the lag. The lag
+    /// omits those, or it would stand still for as long as purges follow each other.
+    pub fn has_gap(&self, view: &View, erased_count: usize) -> bool {
+        self.get_lag(view).is_some()
+            && (erased_count < self.purged.get_count()
+                || self.count_purged_stripes()
+                    != self.recovered_stripe_count.load(Ordering::SeqCst))
+    }
+
+    pub(super) fn count_purged_stripes(&self) -> u64 {
+        self.store.get_set().disks.iter().map(|disk| disk.parity.get_purged_stripe_count()).sum()
+    }
+
+    fn get_covered_time(&self, view: &View) -> Option<Instant> {
+        let coverage = self.coverage.lock();
+        let (CoveredTime { time, loss_digest, nodes, overrides }, site) =
+            (coverage.as_ref()?, view.get_site());
+        let is_intact = nodes.iter().all(|node| site.nodes.contains(node))
+            && site.overrides == *overrides
+            && *loss_digest == self.compute_loss_digest();
+        is_intact.then_some(*time)
+    }
+
+    pub(super) fn set_covered_time(&self, view: &View, time: Instant, loss_digest: u64) {
+        let site = view.get_site();
+        let (nodes, overrides) = (site.nodes.clone(), site.overrides.clone());
+        let coverage = CoveredTime { time, loss_digest, nodes, overrides };
+        *self.coverage.lock() = has_parity(site).then_some(coverage);
+    }
+
+    /// Makes the covered time depend on the nodes of `view`, or ends it if it no longer holds.
+    pub(super) fn renew_covered_time(&self, view: &View) {
+        let loss_digest = self.compute_loss_digest();
+        match self.get_covered_time(view) {
+            Some(time) => self.set_covered_time(view, time, loss_digest),
+            None => *self.coverage.lock() = None,
+        }
     }
 
     /// Returns a value that changes when a disk loses stripes, or enters or leaves service.

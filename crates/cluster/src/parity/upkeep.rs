@@ -1,4 +1,4 @@
-//! The periodic work on each disk's parity: scrubbing, and the retention of superseded encodings.
+//! The periodic work on each disk's parity: scrubbing, and comparing members with their sources.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,8 +12,6 @@ use super::stores::ParityStores;
 use crate::disks::DiskParity;
 use crate::rpc::View;
 
-/// A generation of retained encodings spans this many rounds. A handoff needs two or three.
-const RETENTION_ROUND_COUNT: u64 = 6;
 /// The parity that each disk reads in a round.
 const SCRUB_STEP_BYTES: u64 = 4 << 20;
 const SCRUB_STEP_COUNT: usize = 16;
@@ -46,8 +44,6 @@ impl Cycle {
 #[derive(new)]
 pub(crate) struct Upkeep {
     scrub_interval: Duration,
-    #[new(default)]
-    round_count: u64,
     /// By disk, the scrub and the comparison.
     #[new(default)]
     cycles: BTreeMap<Option<u64>, [Cycle; 2]>,
@@ -58,10 +54,8 @@ impl Upkeep {
     /// encoding that a repair has replaced with one of the same length while no journal was read.
     pub(super) async fn run_round(&mut self, stores: &ParityStores, view: &View) -> Vec<Piece> {
         let (set, mut pieces) = (stores.store.get_set(), Vec::new());
-        let starts_generation = self.round_count.is_multiple_of(RETENTION_ROUND_COUNT);
         let has_parity = has_parity(view.get_site());
         let compared_count = COMPARED_STRIPE_COUNT.div_ceil(set.disks.len());
-        self.round_count += 1;
         self.cycles.retain(|id, _| set.disks.iter().any(|disk| disk.id == *id));
         for disk in &set.disks {
             disk.parity.remove_expired_marks();
@@ -70,7 +64,6 @@ impl Upkeep {
             let [scrub_start, comparison_start] =
                 [*scrub, *comparison].map(|cycle| cycle.get_due_address());
             let run = move |disk: &DiskParity| {
-                disk.update_retention(has_parity, starts_generation);
                 if !has_parity && disk.list_nodes().is_ok_and(|nodes| nodes.is_empty()) {
                     let _ = disk.clear();
                 }

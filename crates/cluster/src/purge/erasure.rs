@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::content::{ExpiryWorker, Holder};
-use crate::disks::{ContentDisk, ContentDisks, SpareStore, Spares};
+use crate::disks::{ContentDisk, ContentDisks, Spares};
 use crate::executor::Executor;
 use crate::history::History;
 use crate::parity::ParityStores;
@@ -75,14 +75,11 @@ impl Eraser {
         if incarnation == self.holder.get_incarnation() { count } else { 0 }
     }
 
-    /// Drops the spare copies of the keys of `contents`, so that no dependant has to be stored again.
+    /// Discards all spare copies if a dependant cannot be stored again, since it discloses its base.
     async fn erase_spares(&self, contents: &BTreeMap<StorageKey, Vec<ContentHash>>) {
         let Some(spare) = self.store.spares.get_store() else { return };
-        let keys = Vec::from_iter(contents.keys().copied());
-        let drop_keys =
-            |spare: &SpareStore| keys.into_iter().try_for_each(|key| spare.drop_key(key));
-        if self.executor.run_job(&spare, false, drop_keys).await.is_err()
-            || erase_disk(&spare.disk, self.history.clone(), contents).await.is_err()
+        if erase_disk(&spare.disk, self.history.clone(), contents).await.is_err()
+            || spare.disk.store.get_damage_count() > 0
         {
             self.executor.run_job(&self.store.spares, false, Spares::discard_store).await;
         }

@@ -124,10 +124,13 @@ pub struct StatusReply {
     /// The parity that this node holds for the others of its site. It counts as free space too.
     #[serde(default)]
     pub parity_bytes: u64,
-    /// That parity covers its share of all that they had stored this long ago. After a start or a loss
-    /// of parity it is the uptime, until all is covered again. Null if the node keeps none.
+    /// That parity covers its share of all that they had stored this long ago. After a start, a loss
+    /// of parity or a move of contents it is the uptime, until all is covered again. Null if the node keeps none.
     #[serde(default)]
     pub parity_lag_ms: Option<u64>,
+    /// Whether a purge may have taken that parity from some older contents, until they are covered again.
+    #[serde(default)]
+    pub has_parity_gap: bool,
     /// The stored bytes that this node has rebuilt from the parity of its site.
     #[serde(default)]
     pub parity_decoded_bytes: u64,

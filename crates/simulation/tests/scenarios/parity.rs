@@ -1,5 +1,7 @@
 //! Rebuilds from parity. The final checks decode every content from copies of the disks.
 
+mod retention;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 

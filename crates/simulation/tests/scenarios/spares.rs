@@ -393,3 +393,42 @@ fn link_that_arrives_after_its_purge_is_not_stored() {
         assert!(!has_spare_bytes(fallback, &secret));
     });
 }
+
+async fn read_at_cut_off_site_without_owner(world: &World, versions: &[Version]) {
+    let _block = isolate_site(world, "a");
+    stop_owner(world).await;
+    let holders = list_holders(world, "a");
+    for version in versions {
+        world.read_version(&holders[2], version.id).await.unwrap();
+    }
+    holders[0].switch_on();
+}
+
+#[test]
+fn spare_copies_return_after_a_restart_of_the_fallback_holder_or_of_all_nodes() {
+    for restarted in [1..2, 0..3] {
+        check_scenario(&[3, 1, 1], async |world| {
+            let (versions, _) = save_history(world, "b1", 20).await;
+            wait_for_spares(world).await;
+            let holders = list_holders(world, "a");
+            holders[restarted.clone()].iter().for_each(|machine| machine.disk.close_handles());
+            sleep_ms(15_000).await;
+            wait_for_spares(world).await;
+            read_at_cut_off_site_without_owner(world, &versions).await;
+        });
+    }
+}
+
+#[test]
+fn purge_keeps_the_spare_copies_of_the_other_versions() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let (mut versions, _) = save_history(world, "b1", 20).await;
+        wait_for_spares(world).await;
+        for index in [19, 7, 0] {
+            world.purge_version(&world.get_machine("b1"), &versions.remove(index)).await.unwrap();
+        }
+        sleep_ms(2000).await;
+        wait_for_spares(world).await;
+        read_at_cut_off_site_without_owner(world, &versions).await;
+    });
+}

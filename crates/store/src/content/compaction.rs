@@ -226,11 +226,20 @@ impl ContentStore {
     }
 
     fn move_record(&self, stored: &Record, segment: &Range<u64>, checkpoint: u64) -> Result<()> {
-        let (record, body) = LogRecord::decode(&stored.payload).unwrap_or((LogRecord::Damage, &[]));
+        let (mut record, body) =
+            LogRecord::decode(&stored.payload).unwrap_or((LogRecord::Damage, &[]));
         let writer = self.storage.lock_writer()?;
         let is_live = match record {
-            LogRecord::Content { id, .. } => {
-                self.storage.get_entry(id)?.is_some_and(|entry| entry.address == stored.address)
+            LogRecord::Content { id, header } | LogRecord::Retained { id, header, .. } => {
+                let is_retained = self.storage.get_retained_entry(id, stored.address)?.is_some();
+                if is_retained {
+                    record = LogRecord::Retained { id, header, previous_address: stored.address };
+                }
+                is_retained
+                    || self
+                        .storage
+                        .get_entry(id)?
+                        .is_some_and(|entry| entry.address == stored.address)
             }
             LogRecord::Metadata { name } => {
                 let metadata = self.storage.get_metadata(name)?;

@@ -3,7 +3,7 @@
 //! An encoding is named by its content and its checksum, never by its address, so a compaction
 //! changes nothing here.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -21,9 +21,6 @@ use crate::{Blob, Result, StoreError};
 
 /// The changes that a store remembers. A reader that falls further behind compares slots instead.
 const JOURNAL_LENGTH_MAX: usize = 32_768;
-/// The superseded encodings of one generation, and how many of them may hold a file descriptor each.
-const RETAINED_COUNT_MAX: usize = 32_768;
-const RETAINED_ATTACHMENT_COUNT_MAX: usize = 128;
 
 /// Identifies one stored form of a content, and has what an insert of its bytes needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,19 +46,10 @@ struct Journal {
     ids: VecDeque<(StorageKey, ContentHash)>,
 }
 
-#[derive(Default)]
-struct Generation {
-    blobs: BTreeMap<ContentId, Vec<Blob>>,
-    count: usize,
-    attachment_count: usize,
-}
-
 /// The state in memory that lets other nodes follow this store's encodings.
 #[derive(Default)]
 pub(super) struct EncodingHistory {
     journal: Mutex<Journal>,
-    /// Open handles of superseded encodings, newest first, or `None` while nothing is retained.
-    retained: Mutex<Option<[Generation; 2]>>,
 }
 
 impl EncodingHistory {
@@ -121,63 +109,30 @@ impl ContentStore {
         checksum: Option<u64>,
     ) -> Result<Option<Bytes>> {
         let id = ContentId::new(encoding.key, encoding.content.hash);
-        let read = |blob: Result<Blob>| {
+        let read = |entry: &Entry| {
+            let actual = entry.header.attachment.map(|attachment| attachment.checksum);
+            if actual.is_some_and(|bytes| u64::from_le_bytes(bytes) != encoding.checksum) {
+                return Ok(None);
+            }
+            let blob = self.storage.open_body(entry);
             let result = blob.and_then(|blob| read_range(blob, encoding, range.clone(), checksum));
             result.or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
         };
-        let mut previous = None;
-        // A compaction may move the record between the lookup and the read.
-        while let Some(entry) = self.storage.get_entry(id)?.filter(|&entry| previous != Some(entry))
-        {
-            if let Some(bytes) = read(self.storage.open_body(&entry))? {
-                return Ok(Some(bytes));
+        let mut previous = Vec::new();
+        // A compaction may move a record between the lookup and the read.
+        loop {
+            let mut entries = Vec::from_iter(self.storage.get_entry(id)?);
+            if checksum.is_some() {
+                entries.extend(self.storage.list_retained_entries(id)?);
             }
-            previous = Some(entry);
+            if entries == previous {
+                return Ok(None);
+            }
+            if let Some(result) = entries.iter().find_map(|entry| read(entry).transpose()) {
+                return result.map(Some);
+            }
+            previous = entries;
         }
-        let retained = self.storage.history.retained.lock();
-        let generations = retained.iter().flatten().filter(|_| checksum.is_some());
-        let blobs = generations.filter_map(|generation| generation.blobs.get(&id));
-        let blobs = Vec::from_iter(blobs.flatten().cloned());
-        drop(retained);
-        blobs.into_iter().find_map(|blob| read(Ok(blob)).transpose()).transpose()
-    }
-
-    /// Keeps the encoding of `entry`, which is about to be replaced or dropped, readable until the
-    /// second call of `rotate_retained`. Meanwhile its stripes still protect their other members.
-    pub(super) fn retain_encoding(&self, entry: &Entry) {
-        let (retained, is_attachment) =
-            (&self.storage.history.retained, entry.header.attachment.is_some());
-        let has_room = retained.lock().as_ref().is_some_and(|[newest, _]| {
-            newest.count < RETAINED_COUNT_MAX
-                && (!is_attachment || newest.attachment_count < RETAINED_ATTACHMENT_COUNT_MAX)
-        });
-        if has_room
-            && let Ok(blob) = self.storage.open_body(entry)
-            && let Some([newest, _]) = &mut *retained.lock()
-        {
-            newest.blobs.entry(entry.id).or_default().push(blob);
-            newest.count += 1;
-            newest.attachment_count += usize::from(is_attachment);
-        }
-    }
-
-    /// Starts a generation of retained encodings, and releases the one before the last.
-    pub fn rotate_retained(&self) {
-        let mut retained = self.storage.history.retained.lock();
-        let [newest, oldest] = retained.take().unwrap_or_default();
-        *retained = Some([Generation::default(), newest]);
-        // Closing a removed file frees its blocks, which must not hold the lock.
-        drop((retained, oldest));
-    }
-
-    /// Releases all retained encodings, and returns whether there was one. Unless `keeps_retaining`,
-    /// none is retained until the next `rotate_retained`.
-    pub fn release_retained(&self, keeps_retaining: bool) -> bool {
-        let mut retained = self.storage.history.retained.lock();
-        let successor = (keeps_retaining && retained.is_some()).then(Default::default);
-        let generations = std::mem::replace(&mut *retained, successor);
-        drop(retained);
-        generations.iter().flatten().any(|generation| generation.count > 0)
     }
 }
 

@@ -1,15 +1,38 @@
-//! Lists the stored contents in order of key and hash, for a comparison with another node.
+//! Lists the stored contents in order of key and hash, for a comparison with another node, or by age.
 
 use deltastore_model::{Content, ContentHash, StorageKey};
 
 use super::ContentStore;
-use super::record::{CONTENT_TAG, ContentId, IndexValue, decode_value, encode_state_key};
+use super::record::{
+    CONTENT_TAG, ContentId, IndexValue, LogRecord, decode_value, encode_state_key,
+};
 use crate::Result;
+use crate::log::ScanItem;
 
 /// The index rows of one read. After them, the slots that are not selected are skipped.
 const CHUNK_ROW_COUNT: usize = 128;
 
 impl ContentStore {
+    /// Returns the current contents of the last segments that have `byte_count` bytes together, in
+    /// log order. It reads those segments.
+    pub fn list_newest_contents(&self, byte_count: u64) -> Result<Vec<(StorageKey, ContentHash)>> {
+        let (log, mut ids) = (&self.storage.log, Vec::new());
+        let mut segments = log.list_sealed_segments();
+        segments.push(log.get_active_segment()?);
+        let end = log.get_end();
+        segments.retain(|segment| segment.end + byte_count > end);
+        for item in log.scan(segments.first().map_or(end, |first| first.start)..end) {
+            if let ScanItem::Record(record) = item?
+                && let Some((LogRecord::Content { id, .. }, _)) = LogRecord::decode(&record.payload)
+                && let Some(entry) = self.storage.get_entry(id)?
+                && entry.address == record.address
+            {
+                ids.push((id.key, entry.get_content().hash));
+            }
+        }
+        Ok(ids)
+    }
+
     /// Returns the first `limit` contents from `start` up to `end`, without those known to be
     /// damaged, in the slots that satisfy `is_selected`.
     ///

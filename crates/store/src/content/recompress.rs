@@ -171,7 +171,6 @@ impl ContentStore {
         let (staged, _) = self.encode_target(&target, base, &EncodeOptions::COLD)?;
         let (old_length, length) = (entry.header.stored_bytes, staged.blob.get_length());
         if length + SAVED_BYTES_MIN.max(old_length / SAVED_BYTES_DIVISOR) <= old_length {
-            self.retain_encoding(entry);
             let previous = Some(entry.get_index_value());
             self.publish_encoding(
                 &target,

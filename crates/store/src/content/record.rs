@@ -8,7 +8,9 @@
 //! | `C` storage key hash prefix | `IndexValue`                                      |
 //! | `D` storage key hash prefix | empty: the content's rebuild is deferred          |
 //! | `E`                         | the address of the last tombstone, until erasure  |
+//! | `F`                         | empty: deltas on purged bases were erased too     |
 //! | `G` segment start           | the number of garbage bytes in that segment       |
+//! | `K` key, prefix, address    | `Entry`: that superseded record is retained       |
 //! | `L`                         | empty: the replay in progress has skipped damage  |
 //! | `M` name                    | `Metadata`                                        |
 //! | `N`                         | the number of `D` keys                            |
@@ -30,7 +32,9 @@ use crate::{Result, StoreError};
 pub const CONTENT_TAG: u8 = b'C';
 pub const DEFERRED_TAG: u8 = b'D';
 pub const ERASURE_KEY: &[u8] = b"E";
+pub const BASE_ERASURE_KEY: &[u8] = b"F";
 pub const GARBAGE_TAG: u8 = b'G';
+pub const RETAINED_TAG: u8 = b'K';
 pub const LOSS_KEY: &[u8] = b"L";
 pub const METADATA_TAG: u8 = b'M';
 pub const DEFERRED_COUNT_KEY: &[u8] = b"N";
@@ -73,6 +77,14 @@ impl ContentId {
 
     pub fn encode_deferred_key(self) -> [u8; CONTENT_KEY_BYTES] {
         self.encode_tagged_key(DEFERRED_TAG)
+    }
+
+    pub fn encode_retained_prefix(self) -> [u8; CONTENT_KEY_BYTES] {
+        self.encode_tagged_key(RETAINED_TAG)
+    }
+
+    pub fn encode_retained_key(self, address: u64) -> Vec<u8> {
+        [&self.encode_retained_prefix()[..], &address.to_be_bytes()].concat()
     }
 
     fn encode_tagged_key(self, tag: u8) -> [u8; CONTENT_KEY_BYTES] {
@@ -204,15 +216,25 @@ pub enum LogRecord<'a> {
     Damage,
     /// Removes a purged content, and refuses it from then on.
     Tombstone { id: ContentId },
+    /// A retained encoding that compaction has moved from `previous_address`. It replaces no content.
+    Retained { id: ContentId, header: Header, previous_address: u64 },
 }
 
 impl<'a> LogRecord<'a> {
     /// Returns the record and its body, or `None` if `payload` is malformed.
     pub fn decode(payload: &'a [u8]) -> Option<(Self, &'a [u8])> {
         let (record, body) = postcard::take_from_bytes(payload).ok()?;
-        match record {
-            Self::Content { header, .. } if header.get_body_bytes() != body.len() as u64 => None,
+        match Self::get_encoding(&record) {
+            Some((_, header)) if header.get_body_bytes() != body.len() as u64 => None,
             _ => Some((record, body)),
+        }
+    }
+
+    /// Returns `None` unless the record stores an encoding.
+    pub fn get_encoding(&self) -> Option<(ContentId, Header)> {
+        match *self {
+            Self::Content { id, header } | Self::Retained { id, header, .. } => Some((id, header)),
+            _ => None,
         }
     }
 }
@@ -245,7 +267,7 @@ impl IndexValue {
 }
 
 /// A stored content and the location of its record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub id: ContentId,
     pub address: u64,
@@ -369,6 +391,8 @@ mod tests {
         let payload = [&fields.concat()[..], b"ab"].concat();
         assert_eq!(LogRecord::decode(&payload), Some((record, &b"ab"[..])));
         assert_eq!(LogRecord::decode(&payload[..payload.len() - 1]), None);
+        let retained = LogRecord::Retained { id: ID, header: HEADER, previous_address: 9 };
+        assert_eq!(encode_value(&retained), [&[5], &fields[1..].concat()[..], &[9]].concat());
     }
 
     #[test]

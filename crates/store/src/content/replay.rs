@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use deltastore_model::StorageKey;
 
 use super::record::*;
+use super::retention::read_retained_entries;
 use super::slots::{SlotSummary, encode_slot_key};
 use super::storage::{Storage, read_key_values, read_next_entry, read_value};
 use crate::index::IndexBatch;
@@ -24,13 +25,25 @@ pub struct Update<'a> {
     slot: Option<(u16, SlotSummary)>,
     /// New garbage totals by segment start.
     garbage_bytes: BTreeMap<u64, u64>,
-    /// The attachment of a record that is being replaced.
-    replaced_attachment: Option<Attachment>,
     /// False for a tombstone that compaction has moved.
     is_new_tombstone: bool,
+    /// Whether the record makes garbage of a delta whose base is purged.
+    needs_erasure: bool,
 }
 
 impl<'a> Update<'a> {
+    pub fn new(storage: &'a Storage, slot: Option<(u16, SlotSummary)>) -> Self {
+        Self {
+            storage,
+            batch: IndexBatch::default(),
+            totals: storage.get_totals(),
+            slot,
+            garbage_bytes: BTreeMap::new(),
+            is_new_tombstone: false,
+            needs_erasure: false,
+        }
+    }
+
     pub fn prepare(storage: &'a Storage, record: &LogRecord) -> Result<Self> {
         let slot = match *record {
             LogRecord::Content { id: ContentId { key, .. }, .. }
@@ -39,23 +52,22 @@ impl<'a> Update<'a> {
                 let summary = read_value(&storage.index, &encode_slot_key(key.get_slot()))?;
                 Some((key.get_slot(), summary.unwrap_or_default()))
             }
-            LogRecord::Metadata { .. } | LogRecord::Damage => None,
+            LogRecord::Metadata { .. } | LogRecord::Damage | LogRecord::Retained { .. } => None,
         };
-        let mut update = Self {
-            storage,
-            batch: IndexBatch::default(),
-            totals: storage.get_totals(),
-            slot,
-            garbage_bytes: BTreeMap::new(),
-            replaced_attachment: None,
-            is_new_tombstone: false,
-        };
+        let mut update = Self::new(storage, slot);
         match *record {
             LogRecord::Content { id, header } => update.prepare_content(id, &header)?,
             LogRecord::Drop { key, before } => update.prepare_drop(key, before)?,
             LogRecord::Metadata { name } => update.discard_metadata(&encode_metadata_key(name))?,
             LogRecord::Damage => {}
             LogRecord::Tombstone { id } => update.prepare_tombstone(id)?,
+            LogRecord::Retained { id, previous_address, .. } => {
+                let index_key = id.encode_retained_key(previous_address);
+                if let Some(entry) = read_value::<Entry>(&storage.index, &index_key)? {
+                    update.batch.delete(&index_key);
+                    update.add_garbage(entry.address, entry.get_record_bytes())?;
+                }
+            }
         }
         Ok(update)
     }
@@ -67,9 +79,6 @@ impl<'a> Update<'a> {
                 let value = Entry::new(id, header, at).get_index_value();
                 self.batch.put(&id.encode_index_key(), &encode_value(&value));
                 self.count_content(id, &header, 1);
-                // A record that compaction has moved keeps its attachment.
-                let replaced = self.replaced_attachment;
-                self.discard_attachment(replaced.filter(|_| replaced != header.attachment));
             }
             LogRecord::Metadata { name } => {
                 let record_bytes = at.end - address;
@@ -78,14 +87,19 @@ impl<'a> Update<'a> {
             }
             LogRecord::Tombstone { id } if self.is_new_tombstone => {
                 self.batch.put(&id.encode_tombstone_key(), &[]);
-                self.batch.put(ERASURE_KEY, &encode_value(&address));
+            }
+            LogRecord::Retained { id, header, .. } => {
+                self.retain_entry(&Entry::new(id, header, at))
             }
             LogRecord::Drop { .. } | LogRecord::Damage | LogRecord::Tombstone { .. } => {}
+        }
+        if self.is_new_tombstone || self.needs_erasure {
+            self.batch.put(ERASURE_KEY, &encode_value(&address));
         }
         self.write_index(at.end);
     }
 
-    fn write_index(mut self, log_end: u64) {
+    pub fn write_index(mut self, log_end: u64) {
         for (segment_start, garbage_bytes) in &self.garbage_bytes {
             let index_key = encode_number_key(GARBAGE_TAG, *segment_start);
             self.batch.put(&index_key, &encode_value(garbage_bytes));
@@ -106,9 +120,11 @@ impl<'a> Update<'a> {
         let index = &self.storage.index;
         let previous = read_value::<IndexValue>(index, &id.encode_index_key())?;
         let previous = previous.and_then(|value| value.into_entry(id));
-        if let Some(entry) = previous {
-            self.discard_entry(&entry)?;
-            self.replaced_attachment = entry.header.attachment;
+        match previous {
+            // Compaction has moved the record, which keeps its attachment.
+            Some(entry) if entry.header == *header => self.discard_entry(&entry)?,
+            Some(entry) => self.supersede_entry(&entry)?,
+            None => {}
         }
         // A record that compaction has moved is not rebuilt again.
         let is_deferred = header.flags.is_deferred && previous.is_none();
@@ -138,8 +154,7 @@ impl<'a> Update<'a> {
             }
             self.batch.delete(&id.encode_index_key());
             if let Some(entry) = value.into_entry(id) {
-                self.discard_entry(&entry)?;
-                self.discard_attachment(entry.header.attachment);
+                self.supersede_entry(&entry)?;
             }
         }
         if !has_survivor {
@@ -151,6 +166,14 @@ impl<'a> Update<'a> {
     fn prepare_tombstone(&mut self, id: ContentId) -> Result<()> {
         let (index, index_key) = (&self.storage.index, id.encode_index_key());
         self.is_new_tombstone = index.get(&id.encode_tombstone_key())?.is_none();
+        let key_prefix = encode_number_key(RETAINED_TAG, u64::from_be_bytes(id.key.0));
+        for entry in read_retained_entries(index, &key_prefix)? {
+            if entry.id == id || entry.get_base_id() == Some(id) {
+                self.batch.delete(&entry.id.encode_retained_key(entry.address));
+                self.add_garbage(entry.address, entry.get_record_bytes())?;
+                self.discard_attachment(entry.header.attachment);
+            }
+        }
         let Some(value) = read_value::<IndexValue>(index, &index_key)? else { return Ok(()) };
         self.batch.delete(&index_key);
         if let Some(entry) = value.into_entry(id) {
@@ -179,6 +202,38 @@ impl<'a> Update<'a> {
         if let Some((_, summary)) = &mut self.slot {
             summary.count_content(id, header.stored_bytes, sign);
         }
+    }
+
+    /// Removes the current `entry` from the contents. A delta discloses its base, so one whose base
+    /// is purged is never retained.
+    fn supersede_entry(&mut self, entry: &Entry) -> Result<()> {
+        let tombstone_key = entry.get_base_id().map(ContentId::encode_tombstone_key);
+        let tombstone = tombstone_key.map(|index_key| self.storage.index.get(&index_key));
+        let has_purged_base = tombstone.transpose()?.flatten().is_some();
+        self.needs_erasure |= has_purged_base;
+        if self.storage.retains_superseded && !has_purged_base {
+            self.count_content(entry.id, &entry.header, -1);
+            self.retain_entry(entry);
+            return Ok(());
+        }
+        self.discard_attachment(entry.header.attachment);
+        self.discard_entry(entry)
+    }
+
+    fn retain_entry(&mut self, entry: &Entry) {
+        self.storage.may_have_retained.store(true, Ordering::SeqCst);
+        self.batch.put(&entry.id.encode_retained_key(entry.address), &encode_value(entry));
+    }
+
+    pub fn release_entry(&mut self, entry: &Entry) -> Result<()> {
+        self.batch.delete(&entry.id.encode_retained_key(entry.address));
+        // If damage has removed the record that replaced it, an earlier copy of this one is current.
+        let current = read_value::<IndexValue>(&self.storage.index, &entry.id.encode_index_key())?;
+        let current = current.and_then(|value| value.into_entry(entry.id));
+        if current.is_none_or(|current| current.header.attachment != entry.header.attachment) {
+            self.discard_attachment(entry.header.attachment);
+        }
+        self.add_garbage(entry.address, entry.get_record_bytes())
     }
 
     fn discard_entry(&mut self, entry: &Entry) -> Result<()> {
@@ -252,6 +307,8 @@ impl Storage {
         if self.index.get(LOSS_KEY)?.is_some() {
             self.count_loss()?;
         }
+        let has_retained = !self.index.scan_prefix(&[RETAINED_TAG], 1)?.is_empty();
+        self.may_have_retained.store(has_retained, Ordering::SeqCst);
         Ok(())
     }
 
@@ -290,12 +347,15 @@ impl Storage {
             }
             after = Some(entry.id);
         }
+        for entry in read_retained_entries(&self.index, &[RETAINED_TAG])? {
+            entry.header.attachment.inspect(|attachment| _ = attachment_ids.remove(&attachment.id));
+        }
         Ok(attachment_ids)
     }
 
     /// Removes all metadata values, which may describe contents that were lost.
     fn count_loss(&self) -> Result<()> {
-        let mut update = Update::prepare(self, &LogRecord::Damage)?;
+        let mut update = Update::new(self, None);
         for (index_key, _) in self.index.scan_prefix(&[METADATA_TAG], usize::MAX)? {
             update.discard_metadata(&index_key)?;
         }

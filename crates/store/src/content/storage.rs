@@ -35,9 +35,12 @@ pub struct Storage {
     pub totals: Mutex<Totals>,
     /// Set when a record or an attachment becomes garbage.
     pub has_new_garbage: AtomicBool,
+    /// Cleared by a listing that finds no retained encoding, so that the next reads no index.
+    pub may_have_retained: AtomicBool,
     pub read_bytes: Arc<AtomicU64>,
     /// Whether the log is on another disk than the index, which is then expected to rotate.
     pub is_log_separate: bool,
+    pub retains_superseded: bool,
     pub(super) history: EncodingHistory,
 }
 
@@ -65,8 +68,10 @@ impl Storage {
             epoch: NEXT_EPOCH.fetch_add(1, Ordering::Relaxed).into(),
             totals: Mutex::default(),
             has_new_garbage: AtomicBool::new(true),
+            may_have_retained: AtomicBool::new(false),
             read_bytes: Arc::default(),
             is_log_separate,
+            retains_superseded: options.retains_superseded,
             history: EncodingHistory::default(),
         };
         storage.update_index()?;
@@ -292,6 +297,14 @@ impl Writer<'_> {
 
     pub fn append_drop(&self, key: StorageKey) -> Result<()> {
         self.append(&LogRecord::Drop { key, before: self.storage.log.get_end() }, &[])?;
+        Ok(())
+    }
+
+    /// Makes the retained `entry` garbage without a log record. A crash can undo that.
+    pub fn release_entry(&self, entry: &Entry) -> Result<()> {
+        let mut update = Update::new(self.storage, None);
+        update.release_entry(entry)?;
+        update.write_index(self.storage.index.get_log_end());
         Ok(())
     }
 

@@ -27,6 +27,8 @@ pub struct ContentOptions {
     pub reserved_free_bytes: u64,
     /// Whether found damage outlasts `open` and `recover`. The caller then runs `confirm_damage`.
     pub stores_damage_marks: bool,
+    /// Whether a replaced or dropped encoding stays readable until the caller's `release_retained`.
+    pub retains_superseded: bool,
     /// A content up to this size is encoded again when it comes from a client or takes a base other
     /// than its parent. For a larger one the existing deltas are refined or composed, which reads
     /// only the ranges that changed.
@@ -57,6 +59,7 @@ impl Default for ContentOptions {
             inline_bytes_max: 4 << 20,
             reserved_free_bytes: 64 << 20,
             stores_damage_marks: false,
+            retains_superseded: false,
             reencode_size_max: 16 << 20,
             makes_token_deltas: true,
             compression_level: EncodeOptions::default().compression_level,

@@ -1,5 +1,6 @@
 //! Compaction, scrubbing, the erasure of purged contents, and the release of space.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
@@ -68,10 +69,6 @@ impl ParityStore {
         let released = tables.list_addresses(0..oldest_start, STEP_STRIPE_COUNT)?;
         released.iter().try_for_each(|&address| tables.forget_stripe(address))?;
         let mut has_dropped = !released.is_empty();
-        if has_dropped {
-            // No record ends these stripes, so only a checkpoint keeps them from returning at a start.
-            tables.index.freeze();
-        }
         let damaged_address = self.damaged_addresses.lock().pop_first();
         if let Some(stripe) =
             damaged_address.map(|address| tables.get_stripe(address)).transpose()?
@@ -83,6 +80,8 @@ impl ParityStore {
             has_dropped = true;
         }
         if has_dropped {
+            // A replay would lack their records, and so keep the stripes that those replaced.
+            tables.index.freeze();
             self.record_loss();
         }
         Ok(has_dropped || damaged_address.is_some())
@@ -177,6 +176,7 @@ impl ParityStore {
             let Some(oldest) = tables.log.list_sealed_segments().into_iter().next() else {
                 return Ok(Some(false));
             };
+            self.record_loss();
             Ok(Some(tables.log.remove_segment(oldest.start).is_ok()))
         };
         let is_released = self.update_tables(release).unwrap_or(Some(false));
@@ -204,7 +204,7 @@ impl ParityStore {
                     == (digest, self.recovery_count.load(Ordering::SeqCst))
             };
             if !maintenance.erasure.as_ref().is_some_and(is_current) {
-                self.end_purged_stripes(tables, ids)?;
+                self.end_purged_stripes(tables, ids, is_purged)?;
                 let (recovery_count, range) =
                     (self.recovery_count.load(Ordering::SeqCst), 0..tables.log.get_end());
                 maintenance.erasure = Some(ErasureCursor { digest, recovery_count, range });
@@ -226,12 +226,20 @@ impl ParityStore {
         })
     }
 
-    /// Ends the live stripes that have a member of `ids`. Their other members are covered again.
-    fn end_purged_stripes(&self, tables: &Tables, ids: &[(StorageKey, ContentHash)]) -> Result<()> {
-        for &id in ids {
-            for location in tables.locate_content(id)? {
-                tables.end_stripe(location.address)?;
-                self.purged_stripe_count.fetch_add(1, Ordering::SeqCst);
+    /// Ends the live stripes that disclose one of `ids`. Their other members are covered again.
+    fn end_purged_stripes(
+        &self,
+        tables: &Tables,
+        ids: &[(StorageKey, ContentHash)],
+        is_purged: PurgeFilter,
+    ) -> Result<()> {
+        for key in BTreeSet::from_iter(ids.iter().map(|(key, _)| *key)) {
+            for location in tables.locate_key(key)? {
+                let stripe = tables.get_stripe(location.address)?;
+                if stripe.is_some_and(|stripe| has_purged_member(&stripe.members, is_purged)) {
+                    tables.end_stripe(location.address)?;
+                    self.record_purged_stripe();
+                }
             }
         }
         Ok(())

@@ -77,8 +77,12 @@ pub struct PieceLocation {
 /// Tells whether a content is purged.
 pub type PurgeFilter<'a> = &'a dyn Fn((StorageKey, ContentHash)) -> bool;
 
-pub(super) fn has_purged_member(members: &[Member], is_purged: PurgeFilter) -> bool {
-    members.iter().any(|member| is_purged(member.piece.encoding.get_id()))
+/// Returns whether the encoding of a member discloses a purged content: its own, or its base.
+pub fn has_purged_member(members: &[Member], is_purged: PurgeFilter) -> bool {
+    members.iter().map(|member| member.piece.encoding).any(|encoding| {
+        is_purged(encoding.get_id())
+            || encoding.base.is_some_and(|base| is_purged((encoding.key, base)))
+    })
 }
 
 /// Adds `bytes` to `parity`, or removes them from it. The shorter of the two is padded with zeros.

@@ -4,12 +4,15 @@
 //!
 //! | key                                                   | value                             |
 //! |-------------------------------------------------------|-----------------------------------|
-//! | `E`                                                   | the digest of the erased purges   |
+//! | `E`                                                   | ignored: see below                |
+//! | `F`                                                   | the digest of the erased purges   |
 //! | `L` segment start                                     | the bytes of its live records     |
 //! | `O` size class, the members' nodes, 0, address        | empty: the stripe is not full     |
 //! | `P` key, hash, node, fingerprint, index, address      | the length of that piece          |
 //! | `S` address                                           | `StripeRow`                       |
 //! | `T` node, slot                                        | the `SlotSummary` of its pieces   |
+//!
+//! `E` is the digest of release 0.4.0, whose erasures left the stripes of deltas on purged bases.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -29,7 +32,7 @@ use crate::log::{Log, ScanItem};
 use crate::replay::replay_log;
 use crate::{Result, SlotSummary, StoreError};
 
-const ERASURE_KEY: &[u8] = b"E";
+const ERASURE_KEY: &[u8] = b"F";
 const LIVE_TAG: u8 = b'L';
 const OPEN_TAG: u8 = b'O';
 const PIECE_TAG: u8 = b'P';
@@ -290,6 +293,10 @@ impl Tables {
 
     pub fn locate_content(&self, id: ContentId) -> Result<Vec<PieceLocation>> {
         self.list_locations(&encode_content_prefix(id))
+    }
+
+    pub fn locate_key(&self, key: StorageKey) -> Result<Vec<PieceLocation>> {
+        self.list_locations(&[&[PIECE_TAG][..], &key.0].concat())
     }
 
     pub fn locate_piece(&self, piece: &Piece) -> Result<Vec<PieceLocation>> {

@@ -16,6 +16,7 @@ mod links;
 mod model;
 mod purge;
 mod recovery;
+mod retention;
 mod scale;
 mod support;
 mod tokens;

@@ -1,15 +1,16 @@
 //! Removes the files that hold bytes of purged contents.
 //!
 //! Recompression, repair and handoff leave superseded records of a content in any segment, and the
-//! index does not name them. So each segment is searched, and compacted if it has one.
+//! index does not name them. So each segment is searched, and compacted if it has one. A delta
+//! discloses its base, so a superseded one on a purged base counts too.
 
 use std::ops::Range;
 
 use super::{Compaction, STEP_BYTES};
 use crate::Result;
 use crate::content::ContentStore;
-use crate::content::record::{ERASURE_KEY, LogRecord};
-use crate::log::ScanItem;
+use crate::content::record::{BASE_ERASURE_KEY, ContentId, ERASURE_KEY, LogRecord};
+use crate::log::{Record, ScanItem};
 
 #[derive(Default)]
 pub(super) struct ErasureCursor {
@@ -22,15 +23,25 @@ pub(super) struct ErasureCursor {
 impl ContentStore {
     /// Returns whether a file may still hold bytes of a content with a tombstone.
     pub fn is_erasure_pending(&self) -> Result<bool> {
-        Ok(self.storage.get_value::<u64>(ERASURE_KEY)?.is_some())
+        Ok(self.get_erasure_end()?.is_some())
+    }
+
+    /// Returns the address before which records are yet to be erased, if any are.
+    fn get_erasure_end(&self) -> Result<Option<u64>> {
+        // The erasures of releases up to 0.4.0 left the deltas on purged bases.
+        if self.storage.get_value::<()>(BASE_ERASURE_KEY)?.is_none()
+            && self.storage.get_value::<u64>(ERASURE_KEY)?.is_none()
+            && self.has_any_tombstone()?
+        {
+            return Ok(Some(u64::MAX));
+        }
+        self.storage.get_value(ERASURE_KEY)
     }
 
     /// Does one bounded step. Returns false once no file holds bytes of a content with a tombstone.
     pub fn erase_purged_bytes(&self) -> Result<bool> {
         let mut compaction = self.compaction.lock();
-        let Some(tombstone_address) = self.storage.get_value::<u64>(ERASURE_KEY)? else {
-            return Ok(false);
-        };
+        let Some(tombstone_address) = self.get_erasure_end()? else { return Ok(false) };
         if compaction.erasure.tombstone_address != tombstone_address {
             compaction.erasure = ErasureCursor { tombstone_address, address: 0 };
         }
@@ -47,10 +58,9 @@ impl ContentStore {
         self.storage.log.sync_removals()?;
         // A read that overlapped the purge may have opened a removed file's chain since.
         self.caches.clear_chains();
-        // Any retained encoding may hold a removed segment open.
-        self.release_retained(true);
         let writer = self.storage.lock_writer()?;
-        if self.storage.get_value(ERASURE_KEY)? == Some(tombstone_address) {
+        if self.get_erasure_end()? == Some(tombstone_address) {
+            writer.write_unlogged(BASE_ERASURE_KEY, Some(&[]));
             writer.write_unlogged(ERASURE_KEY, None);
         }
         Ok(true)
@@ -84,7 +94,7 @@ impl ContentStore {
                 ScanItem::Gap(_) => continue,
             };
             match record {
-                Some(record) if !self.is_purged_record(&record.payload)? => {
+                Some(record) if !self.is_purged_record(&record)? => {
                     if record.end - start >= STEP_BYTES {
                         compaction.erasure.address = record.end;
                         return Ok(());
@@ -97,13 +107,18 @@ impl ContentStore {
         Ok(())
     }
 
-    fn is_purged_record(&self, payload: &[u8]) -> Result<bool> {
-        match LogRecord::decode(payload) {
-            Some((LogRecord::Content { id, header }, _)) if header.attachment.is_none() => {
-                self.storage.has_tombstone(id)
-            }
-            _ => Ok(false),
-        }
+    fn is_purged_record(&self, record: &Record) -> Result<bool> {
+        let encoding = LogRecord::decode(&record.payload).and_then(|(item, _)| item.get_encoding());
+        let Some((id, header)) = encoding.filter(|(_, header)| header.attachment.is_none()) else {
+            return Ok(false);
+        };
+        // A dependant that did not rebuild stays until its repair, which starts another erasure.
+        let is_superseded = || -> Result<bool> {
+            Ok(self.storage.get_entry(id)?.is_none_or(|entry| entry.address != record.address))
+        };
+        let has_tombstone = |prefix| self.storage.has_tombstone(ContentId { prefix, ..id });
+        Ok(has_tombstone(id.prefix)?
+            || header.base.map_or(Ok(false), has_tombstone)? && is_superseded()?)
     }
 
     fn begin_compaction(&self, compaction: &mut Compaction, start: u64) -> Result<()> {
@@ -113,5 +128,31 @@ impl ContentStore {
             None => log.seal_segment()?,
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltastore_model::{ContentHash, StorageKey};
+    use deltastore_runtime::MemoryDisk;
+
+    use super::*;
+    use crate::{ContentInput, ContentOptions, InsertRequest};
+
+    #[test]
+    fn erasure_that_an_earlier_release_has_ended_runs_once_more() {
+        let (disk, key) = (MemoryDisk::new(0), StorageKey([1; 8]));
+        let store = ContentStore::open(disk.mount(), ContentOptions::default()).unwrap();
+        let secret = ContentHash::compute(b"secret").0;
+        let input = ContentInput::Raw(secret.to_vec().into());
+        store.insert(InsertRequest { key, parent: None, expected_hash: None, input }).unwrap();
+        store.purge_contents(key, &[ContentHash::compute(&secret)]).unwrap();
+        store.storage.lock_writer().unwrap().write_unlogged(ERASURE_KEY, None);
+        store.sync().unwrap();
+        let has_secret =
+            || disk.take_snapshot().values().any(|file| file.windows(32).any(|w| w == secret));
+        assert!(has_secret() && store.is_erasure_pending().unwrap());
+        while store.erase_purged_bytes().unwrap() {}
+        assert!(!has_secret() && !store.is_erasure_pending().unwrap());
     }
 }

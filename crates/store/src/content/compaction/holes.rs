@@ -83,16 +83,15 @@ impl ContentStore {
     }
 
     fn is_long_garbage(&self, record: &Record) -> Result<bool> {
-        match LogRecord::decode(&record.payload) {
-            Some((LogRecord::Content { id, .. }, body))
-                if body.len() as u64 >= RECORD_BYTES_MIN =>
-            {
-                // The index names a record only once its append has released the lock.
-                let _writer = self.storage.lock_writer()?;
-                Ok(self.storage.get_entry(id)?.is_none_or(|entry| entry.address != record.address))
-            }
-            _ => Ok(false),
-        }
+        let decoded = LogRecord::decode(&record.payload);
+        let decoded = decoded.filter(|(_, body)| body.len() as u64 >= RECORD_BYTES_MIN);
+        let Some((id, _)) = decoded.and_then(|(record, _)| record.get_encoding()) else {
+            return Ok(false);
+        };
+        // The index names a record only once its append has released the lock.
+        let _writer = self.storage.lock_writer()?;
+        Ok(self.storage.get_entry(id)?.is_none_or(|entry| entry.address != record.address)
+            && self.storage.get_retained_entry(id, record.address)?.is_none())
     }
 
     /// Releases the encodings of `key`, which has a verified copy elsewhere, while the disk has no
