@@ -13,6 +13,8 @@ pub const LOST_AND_FOUND: &str = "lost+found";
 pub const DIRECTORY_MARKER: &str = ".deltastorekeep";
 pub const GIT_DIRECTORY: &str = ".git";
 const TEMPORARY_PREFIX: &str = ".deltastore-temporary-";
+/// Has the replaced files of a volume that is mounted in the workspace. It is a reserved name.
+pub const VOLUME_REPLACED_DIRECTORY: &str = ".deltastore-temporary-replaced";
 
 pub fn is_marker(path: &str) -> bool {
     split_path(path).1 == DIRECTORY_MARKER

@@ -85,6 +85,30 @@ fn a_merge_tool_decides_overlapping_edits() {
 }
 
 #[test]
+fn the_result_of_a_merge_tool_survives_an_interruption_and_a_failed_write() {
+    if find_windows_client().is_some() {
+        return;
+    }
+    let (_cluster, ann, bob) = start_pair(&[("d/a", "first\n"), ("d/b", "first\n")]);
+    for (user, text, status) in [(&ann, "ann\n", 0), (&bob, "bob\n", 3)] {
+        ["d/a", "d/b"].iter().for_each(|path| user.write_file(path, text));
+        user.run_json(&["save", "-m", "edit"], status);
+    }
+    let tool = r#"test -e started && kill -KILL $PPID; touch started; echo merged >"$MERGED""#;
+    let output = bob.create_command(&["resolve", "d", "--tool", tool]).output().unwrap();
+    assert_eq!((output.status.code(), &*bob.read_text("d/a")), (None, "merged\n"));
+
+    let tool = r#"echo other >d/b; echo second >"$MERGED""#;
+    let text = bob.run_text(&["resolve", "d/b", "--tool", tool], 1);
+    let copies = Vec::from_iter(bob.root.join(".deltastore/merged").read_dir().unwrap().flatten());
+    let copies = Vec::from_iter(copies.iter().map(|directory| directory.path().join("b")));
+    let is_result = |copy: &&_| std::fs::read_to_string(copy).is_ok_and(|text| text == "second\n");
+    let copy = copies.iter().find(is_result).unwrap();
+    assert!(text.contains(copy.to_str().unwrap()), "{text}");
+    assert_eq!(bob.read_text("d/b"), "other\n");
+}
+
+#[test]
 fn undo_of_a_merge_restores_what_it_dropped_or_says_that_it_cannot() {
     for (number, status) in [(25, 0), (5, 1)] {
         let (_cluster, ann, bob, id) = start_conflict(number);

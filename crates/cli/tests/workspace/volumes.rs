@@ -54,6 +54,24 @@ fn a_write_by_an_unseen_program_to_a_replaced_or_removed_file_is_kept_and_report
 }
 
 #[test]
+fn a_write_by_an_unseen_program_below_a_mount_point_is_kept_and_reported() {
+    let (_cluster, ann, bob) = start_pair(&[("art/edited", "old"), ("art/removed", "old")]);
+    ann.run_json(&["tag", "create", "old"], 0);
+    ann.write_file("art/edited", "new");
+    ann.run_json(&["rm", "art/removed"], 0);
+    ann.run_json(&["save", "-m", "second"], 0);
+    let script = r#"cd ../..; "$0" clone game outer --tag old
+        mv outer/art share; mkdir outer/art; bindfs --no-allow-other -o attr_timeout=0 share outer/art
+        exec 3>>share/edited 4>>share/removed; cd outer
+        "$0" sync; test "$(ls art) $(cat art/edited)" = "edited new"; "$0" sync --exact
+        printf ' edit' >&3; printf ' other' >&4
+        test "$("$0" status | grep ^detached | xargs)" = "detached art/edited detached art/removed"
+        test "$(cat art/.deltastore-temporary-replaced/* | wc -c)" = 17
+        expect_status 3 "$0" sync"#;
+    run_on_fuse(&bob, LONG_CACHE, script);
+}
+
+#[test]
 fn a_replaced_file_is_kept_only_if_it_may_have_a_writer() {
     let (_cluster, ann, mut bob) = start_pair(&FILES);
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();

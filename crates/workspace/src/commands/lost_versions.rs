@@ -10,6 +10,7 @@ pub mod retained_files;
 use std::collections::HashSet;
 
 use deltastore_client::Result;
+use deltastore_model::ErrorCode;
 use deltastore_model::api::{Continuity, PollRequest};
 use futures::future::join_all;
 
@@ -24,12 +25,16 @@ use crate::state::sentinels::Sentinel;
 use crate::state::{State, setting};
 use crate::workspace::Workspace;
 
-/// The answers that the cluster gave. A request that failed shows nothing.
+/// The answers that the cluster gave.
 #[derive(Default)]
 pub struct HistoryProbe {
     is_log_broken: bool,
     pub stored_sentinels: Vec<Sentinel>,
     lost_sentinels: Vec<Sentinel>,
+    /// Whether the token may not read a sentinel. A restore can bring back such a rule.
+    has_denied_sentinel: bool,
+    /// Whether every request got an answer.
+    is_complete: bool,
 }
 
 impl HistoryProbe {
@@ -57,13 +62,16 @@ pub fn probe_history<'a>(
             }
         };
         let results = join_all(sentinels.iter().enumerate().map(check_sentinel)).await;
+        let is_complete = polled.is_some() && results.iter().all(Result::is_ok);
         let is_log_broken = polled.is_some_and(|polled| polled.continuity == Continuity::Broken);
-        let mut probe = HistoryProbe { is_log_broken, ..Default::default() };
+        let mut probe = HistoryProbe { is_log_broken, is_complete, ..Default::default() };
         for (sentinel, is_stored) in sentinels.into_iter().zip(results) {
             match is_stored {
                 Ok(true) => probe.stored_sentinels.push(sentinel),
                 Ok(false) => probe.lost_sentinels.push(sentinel),
-                Err(_) => {}
+                Err(error) => {
+                    probe.has_denied_sentinel |= error.get_code() == Some(ErrorCode::Forbidden)
+                }
             }
         }
         probe
@@ -79,7 +87,10 @@ pub async fn find_lost_versions(
     warnings: &mut Vec<String>,
 ) -> Result<bool> {
     if !probe.shows_restore() {
-        return Ok(false);
+        if !probe.is_complete {
+            depot.is_history_unconfirmed.set(true);
+        }
+        return Ok(probe.has_denied_sentinel && try_all_files(workspace, depot, warnings).await);
     }
     workspace.state.commit_broken_log()?;
     check_all_files(workspace, depot, &probe.lost_sentinels, warnings).await
@@ -96,8 +107,17 @@ pub async fn search_lost_versions(
     if probe.shows_restore() || workspace.state.has_setting(setting::HAS_COMPLETE_SENTINELS) {
         return find_lost_versions(workspace, depot, probe, warnings).await;
     }
-    // As for a sentinel, a request that failed shows nothing.
-    Ok(check_all_files(workspace, depot, &[], warnings).await.unwrap_or(false))
+    Ok(try_all_files(workspace, depot, warnings).await)
+}
+
+/// Like `check_all_files`, where no restore is known. A failure leaves the history unconfirmed.
+async fn try_all_files(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    warnings: &mut Vec<String>,
+) -> bool {
+    let result = check_all_files(workspace, depot, &[], warnings).await;
+    result.inspect_err(|_| depot.is_history_unconfirmed.set(true)).unwrap_or(false)
 }
 
 async fn check_all_files(
@@ -145,7 +165,7 @@ pub async fn check_history(workspace: &mut Workspace, depot: &Depot<'_>) -> Resu
 }
 
 /// Like `check_history`, before the selected files are removed. Fails if a node answers, but cannot
-/// confirm the version of one. Returns false if none answers.
+/// confirm the version of one. Returns false if none answers, or if the token may not read one.
 pub async fn confirm_versions(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -159,9 +179,9 @@ pub async fn confirm_versions(
         rights => rights?.readable,
     };
     // Stored sentinels confirm no other version: all of them may follow a restore.
-    let files =
-        workspace.state.list_files(&selection.intersect(&readable), |file| file.is_tracked)?;
-    map_concurrently(files, async |(key, file)| depot.check_stored(&key, &file).await)
-        .await
-        .map(|_| true)
+    let files = workspace.state.list_files(selection, |file| file.is_tracked)?;
+    let (files, hidden): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|(key, _)| readable.contains(key));
+    map_concurrently(files, async |(key, file)| depot.check_stored(&key, &file).await).await?;
+    Ok(hidden.is_empty())
 }

@@ -128,8 +128,12 @@ pub fn check_affected_files(constraints: &Constraints, files: &[WorkingFile]) ->
 /// Refuses to replace a working file that may be the last copy of its content.
 pub async fn check_replaced_files(depot: &Depot<'_>, plan: &Plan) -> Result<()> {
     let replaced = plan.writes.iter().filter(|write| write.local.is_some());
-    map_concurrently(replaced, async |write| depot.check_content(&write.file).await).await?;
-    Ok(())
+    let check_file =
+        async |Write { key, file, .. }: &Write| match depot.is_history_unconfirmed.get() {
+            true => depot.check_stored(key, file).await,
+            false => depot.check_content(file).await,
+        };
+    map_concurrently(replaced, check_file).await.map(drop)
 }
 
 /// Applies the changes from `base` to `theirs` of `files` to the working tree. It refuses to change a file

@@ -9,10 +9,18 @@ use deltastore_delta::{FileSource, ReadAt};
 use deltastore_scheduler::map_in_parallel;
 use zstd::zstd_safe::{find_frame_compressed_size, get_frame_content_size};
 
+/// Returns `None` if the decoder has refused its input. A failed read or write says nothing about that.
+fn ignore_invalid_input<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.raw_os_error().is_none() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 /// Returns `None` unless `path` is a Zstandard file.
 pub fn open_decoder(path: &Path) -> io::Result<Option<impl Read + use<>>> {
     let mut decoder = BufReader::with_capacity(1 << 17, zstd::Decoder::new(File::open(path)?)?);
-    Ok(decoder.fill_buf().is_ok().then_some(decoder))
+    Ok(ignore_invalid_input(decoder.fill_buf().map(drop))?.map(|()| decoder))
 }
 
 /// Decompresses the frames of `input` in parallel. Returns `None` unless all are valid and state their
@@ -47,16 +55,32 @@ pub fn decompress_file(
     {
         return Ok(Some(Arc::new(output)));
     }
-    let mut output = tempfile::tempfile_in(directory)?;
-    match io::copy(&mut decoder.take(size_max), &mut output) {
-        Ok(_) => Ok(Some(Arc::new(FileSource::new(output)?))),
-        Err(_) => Ok(None),
+    decompress_into(decoder.take(size_max), tempfile::tempfile_in(directory)?)
+}
+
+fn decompress_into(
+    mut decoder: impl Read,
+    mut output: File,
+) -> io::Result<Option<Arc<dyn ReadAt>>> {
+    match ignore_invalid_input(io::copy(&mut decoder, &mut output))? {
+        Some(_) => Ok(Some(Arc::new(FileSource::new(output)?))),
+        None => Ok(None),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_failed_read_or_write_is_an_error() {
+        let result = decompress_into(&b"output"[..], File::create("/dev/full").unwrap());
+        assert_eq!(result.err().map(|error| error.kind()), Some(io::ErrorKind::StorageFull));
+        let directory = tempfile::tempdir().unwrap();
+        let result = decompress_file(directory.path(), (1, 0), directory.path());
+        assert_eq!(result.err().map(|error| error.kind()), Some(io::ErrorKind::IsADirectory));
+    }
 
     #[test]
     fn frames_with_and_without_sizes_give_the_same_output() {

@@ -50,11 +50,19 @@ pub struct Depot<'a> {
     pub(crate) copies_by_change: RefCell<HashMap<ChangeId, Rc<Copies>>>,
     /// Those of the last poll.
     pub(crate) losses: Cell<Option<Losses>>,
+    /// Whether the check for a restore got no answer, so that any version of the workspace may be lost.
+    pub(crate) is_history_unconfirmed: Cell<bool>,
 }
 
 impl<'a> Depot<'a> {
     pub(crate) fn new(cluster: &'a dyn Cluster, prefix: Prefix) -> Self {
-        Self { cluster, prefix, copies_by_change: RefCell::default(), losses: Cell::default() }
+        Self {
+            cluster,
+            prefix,
+            copies_by_change: RefCell::default(),
+            losses: Cell::default(),
+            is_history_unconfirmed: Cell::default(),
+        }
     }
 
     pub(crate) fn create_poll(&self, position: Option<DepotPosition>) -> PollRequest {

@@ -2,15 +2,15 @@
 
 use deltastore_client::{Error, Result};
 
-use crate::commands::executor::execute_plan;
 use crate::commands::merge::read_saved_text;
 use crate::commands::observe::{list_undecided_paths, observe_keys, read_marked_text};
+use crate::commands::resolve::merge::tool_result::ToolResult;
 use crate::commands::resolve::{MergeInputs, MergeTool};
 use crate::plan::merge::PickPolicy;
 use crate::plan::merge::sides::{FileSides, SavedFile};
 use crate::plan::resolve::find_origin;
 use crate::plan::text::{MergedText, has_conflict_markers, split_unambiguous_text};
-use crate::plan::{Plan, WorkingFile, WriteSource};
+use crate::plan::{WorkingFile, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::MergeConflictKind;
 use crate::state::file::{FileMode, FileValue};
@@ -91,13 +91,13 @@ pub async fn decide_overlaps(
         )));
     };
     let inputs = MergeInputs { path, base: &base, ours: &ours, theirs: &theirs, marked: &marked };
-    let Some(bytes) = tool(inputs)? else { return Ok(false) };
+    let result = ToolResult::new(workspace, path);
+    let Some(bytes) = result.run_tool(workspace, tool, inputs)? else { return Ok(false) };
     let (value, has_conflicts) =
         (FileValue::from_bytes(&bytes, local.value.mode), has_conflict_markers(&bytes));
     let source = WriteSource::Text(MergedText { bytes, has_conflicts });
-    let writes = vec![working.clone().create_write_from(working.file.clone(), Some(value), source)];
-    let applied = execute_plan(workspace, None, Plan { writes, ..Plan::default() }).await?;
-    match applied.failures.first() {
+    let write = working.clone().create_write_from(working.file.clone(), Some(value), source);
+    match result.write_file(workspace, write).await {
         Some(failure) => {
             Err(Error::Workspace(format!("path={:?}: {}", failure.path, failure.message)))
         }

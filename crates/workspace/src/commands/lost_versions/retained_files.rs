@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::collections::HashSet;
 
 use deltastore_client::{Result, create_idempotency_key};
-use deltastore_model::VersionId;
+use deltastore_model::{ErrorCode, VersionId};
 
 use crate::names::STATE_DIRECTORY;
 use crate::paths::{join_path, list_ancestors, split_path};
@@ -113,7 +113,7 @@ async fn is_recoverable(depot: &Depot<'_>, key: &str, id: VersionId) -> Result<b
 }
 
 /// Deletes the retained files whose versions a site has, and adds to `warnings` those whose versions are
-/// lost. The others wait for the next command.
+/// lost or hidden. The others wait for the next command.
 pub async fn settle_retained_files(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -127,15 +127,21 @@ pub async fn settle_retained_files(
     let (deleted, warnings) = (RefCell::new(HashSet::new()), RefCell::new(warnings));
     let settle_file = async |RetainedFile { location, key, id }: &RetainedFile| {
         let (directory, name) = split_path(location);
+        let add_warning = |cause: String| {
+            warnings.borrow_mut().push(format!(
+                "{cause}, and its working file was removed or replaced, so file={:?} may be the last \
+                 copy; move it into the workspace and save it, or delete it",
+                dunce::simplified(&files.get_path(location))
+            ))
+        };
         match is_recoverable(depot, key, *id).await {
             Ok(true) if files.remove_entry(directory, name.as_ref()).is_ok() => {
                 deleted.borrow_mut().insert(location.clone());
             }
-            Ok(false) => warnings.borrow_mut().push(format!(
-                "no site has version={id} with its content, and its working file was removed or replaced, so \
-                 file={:?} may be the last copy; move it into the workspace and save it, or delete it",
-                dunce::simplified(&files.get_path(location))
-            )),
+            Ok(false) => add_warning(format!("no site has version={id} with its content")),
+            Err(error) if error.get_code() == Some(ErrorCode::Forbidden) => {
+                add_warning(format!("the token may not look up version={id}"))
+            }
             Err(error) if error.is_transient() => return Err(error),
             _ => {}
         }

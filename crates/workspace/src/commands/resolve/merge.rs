@@ -1,5 +1,7 @@
 //! Merging the heads of a text file.
 
+pub(crate) mod tool_result;
+
 use deltastore_client::{Result, TEXT_BYTES_MAX, ignore_error};
 use deltastore_model::{ContentHash, ErrorCode};
 
@@ -10,6 +12,7 @@ use crate::commands::observe::{
 };
 use crate::commands::resolve::ResolveOptions;
 use crate::commands::resolve::ancestors::{Ancestors, Text, list_deleted_edits, read_text};
+use crate::commands::resolve::merge::tool_result::ToolResult;
 use crate::plan::merge_outcome::{MergeOutcome, classify_text};
 use crate::plan::resolve::{
     create_merge_write, find_origin, has_changed_value, is_replaceable_merge, list_mergeable_heads,
@@ -388,7 +391,11 @@ pub async fn merge_files(
             (merged, heads)
         };
         let tool = options.tool.filter(|_| merged.text.has_conflicts);
-        let result = tool.map(|tool| run_tool(tool, path, &merged)).transpose()?.flatten();
+        let tool_result = ToolResult::new(workspace, path);
+        let run_steps =
+            |tool| run_tool(&|inputs| tool_result.run_tool(workspace, tool, inputs), path, &merged);
+        let result = tool.map(run_steps).transpose()?.flatten();
+        let has_result = result.is_some();
         let (
             MergedHeads { mut text, mode, has_mode_conflict, mut has_edits, .. },
             mut is_incomplete,
@@ -419,10 +426,14 @@ pub async fn merge_files(
         report.updated.extend(working.file.is_open.then(|| path.clone()));
         let replaceable_hash = (!has_edits).then(|| ContentHash::compute(&text.bytes));
         let merge = WrittenMerge { heads, replaceable_hash, source };
-        plan.writes.push(create_merge_write(working, text, mode, merge));
+        let write = create_merge_write(working, text, mode, merge);
+        match has_result {
+            true => report.failures.extend(tool_result.write_file(workspace, write).await),
+            false => plan.writes.push(write),
+        }
     }
     if !plan.writes.is_empty() {
-        report.failures = execute_plan(workspace, Some(depot), plan).await?.failures;
+        report.failures.extend(execute_plan(workspace, Some(depot), plan).await?.failures);
     }
     Ok(())
 }

@@ -34,6 +34,10 @@ use crate::workspace_cache::has_content;
 /// Bounds the memory of the comparisons, and the disk space of the downloaded versions.
 const CONCURRENT_FILE_COUNT: usize = 4;
 
+/// The errors of a version that the cluster will never serve.
+const UNREADABLE_CODES: [ErrorCode; 4] =
+    [ErrorCode::Purged, ErrorCode::ContentLost, ErrorCode::NotFound, ErrorCode::Forbidden];
+
 /// By key, the version that an editor loaded.
 pub type LoadedVersions = HashMap<String, VersionId>;
 
@@ -190,7 +194,9 @@ async fn download_missing_versions(
         let results = depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await;
         for (index, result) in indexes.into_iter().zip(results) {
             paths[index] = match result {
-                Err(error) if error.get_code().is_some() && !error.is_transient() => None,
+                Err(error) if error.get_code().is_some_and(|c| UNREADABLE_CODES.contains(&c)) => {
+                    None
+                }
                 result => result.map(|()| Some(get_download_path(directory, index)))?,
             };
         }

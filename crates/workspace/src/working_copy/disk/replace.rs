@@ -315,7 +315,11 @@ impl Disk {
                     fs::rename(&copy.path, retained_path)?;
                     verify_file(&path, expected)?;
                 }
-                return directory.remove_file(name);
+                let is_kept = |path: PathBuf| directory.move_file_out(name, &path).is_ok();
+                return match replaced_path.is_some_and(is_kept) {
+                    true => Ok(()),
+                    false => directory.remove_file(name),
+                };
             }
             result?;
             // The file has left the tree. After an error, the state would take it for deleted by the user.

@@ -1,20 +1,22 @@
 //! `.deltastore/replaced/`: the files that commands replaced or removed although a program may have had
 //! them open. Its later writes go to the kept inode, where `find_late_writes` detects them.
 //!
-//! The name of a kept file is its only record, so that one rename keeps it.
+//! The name of a kept file is its only record, so that one rename keeps it. An inode cannot leave its volume,
+//! so each mount point in the workspace has such a directory too, which `.deltastore/volumes/` names.
 
 use std::cmp::Reverse;
-use std::fs;
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use deltastore_client::FileStat;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::names::STATE_DIRECTORY;
+use crate::names::{STATE_DIRECTORY, VOLUME_REPLACED_DIRECTORY};
+use crate::paths::{join_path, list_directories, split_path};
 use crate::report::LateWrite;
 use crate::state::file::FileState;
-use crate::working_copy::disk::Disk;
+use crate::working_copy::disk::{Disk, platform};
 use crate::working_copy::{LocalFile, WorkingCopy, map_in_parallel};
 
 /// The limits of the kept files that nobody has written. One command also keeps no more than these.
@@ -92,29 +94,65 @@ impl Record {
     }
 }
 
-fn get_location(name: &str) -> String {
-    format!("{STATE_DIRECTORY}/replaced/{name}")
+fn get_replaced_directory() -> String {
+    join_path(STATE_DIRECTORY, "replaced")
 }
 
 impl Disk {
+    fn get_volumes_path(&self) -> PathBuf {
+        self.get_path(&join_path(STATE_DIRECTORY, "volumes"))
+    }
+
+    /// Creates the directory for the kept files on the volume of the file `location`, and returns it.
+    fn create_replaced_directory(&self, location: &str) -> io::Result<String> {
+        let get_volume_id = |directory: &str| platform::get_volume_id(&self.get_path(directory));
+        let volume_id = get_volume_id(split_path(location).0)?;
+        let mut directory = get_replaced_directory();
+        if volume_id != get_volume_id("")? {
+            let is_on_volume = |path: &&str| get_volume_id(path).is_ok_and(|id| id == volume_id);
+            let mount_point = list_directories(location).filter(is_on_volume).min().unwrap_or("");
+            directory = join_path(mount_point, VOLUME_REPLACED_DIRECTORY);
+            let name = format!("{:x}", xxh3_64(directory.as_bytes()));
+            fs::create_dir_all(self.get_volumes_path())?;
+            fs::write(self.get_volumes_path().join(name), &directory)?;
+        }
+        fs::create_dir_all(self.get_path(&directory))?;
+        Ok(directory)
+    }
+
     /// Returns where to keep `local`, unless this command has kept as much as the limits allow.
     pub fn reserve_replaced_path(&self, local: &LocalFile) -> Option<PathBuf> {
         let mut usage = self.replaced_usage.lock();
-        if usage.file_count == 0 {
-            fs::create_dir_all(self.get_path(&get_location(""))).ok()?;
-        }
+        usage.try_add_file(local.stat.size).then_some(())?;
+        let directory = self.create_replaced_directory(&local.location).ok()?;
         let name = Record::new(local, &local.location, get_time_us()).format_name();
-        usage.try_add_file(local.stat.size).then(|| self.get_path(&get_location(&name)))
+        Some(self.get_path(&join_path(&directory, &name)))
     }
 
-    /// Returns the record and the size of the kept file `name` if it is unchanged, or `None` if it is
-    /// no kept file any more.
-    fn check_replaced_file(&self, name: &str) -> Option<Result<(Record, u64), LateWrite>> {
-        let (record, location) = (Record::parse_name(name)?, get_location(name));
+    /// Returns the locations of all kept files.
+    fn list_replaced_locations(&self) -> Vec<String> {
+        let list_entries = |path| fs::read_dir(path).into_iter().flatten().flatten();
+        let volumes = list_entries(self.get_volumes_path());
+        let directories = volumes.filter_map(|entry| fs::read_to_string(entry.path()).ok());
+        let mut locations = Vec::new();
+        for directory in directories.chain([get_replaced_directory()]) {
+            let names = list_entries(self.get_path(&directory)).map(|entry| entry.file_name());
+            locations.extend(names.filter_map(|name| Some(join_path(&directory, name.to_str()?))));
+        }
+        locations
+    }
+
+    /// Returns the record, the size and the path of the kept file `location` if it is unchanged, or `None`
+    /// if it is no kept file any more.
+    fn check_replaced_file(
+        &self,
+        location: String,
+    ) -> Option<Result<(Record, u64, PathBuf), LateWrite>> {
+        let record = Record::parse_name(split_path(&location).1)?;
         let path = self.get_path(&location);
         let stat = FileStat::from_path(&path).ok()?;
         if compute_stat_digest(&stat) == record.stat_digest {
-            return Some(Ok((record, stat.size)));
+            return Some(Ok((record, stat.size, path)));
         }
         // An interrupted command has left a link to the working file.
         if FileStat::from_path(&self.get_path(&record.path)).is_ok_and(|working| working == stat) {
@@ -124,8 +162,9 @@ impl Disk {
         let local = self.read_value(location.clone(), &FileState::default(), None).ok();
         match local.map(|local| Record::new(&local, &record.path, record.time_us)) {
             Some(current) if current.content_digest == record.content_digest => {
-                let _ = fs::rename(path, self.get_path(&get_location(&current.format_name())));
-                Some(Ok((current, stat.size)))
+                let current_path = path.with_file_name(current.format_name());
+                let _ = fs::rename(path, &current_path);
+                Some(Ok((current, stat.size, current_path)))
             }
             _ => path.exists().then_some(Err(LateWrite { path: record.path, file: location })),
         }
@@ -133,24 +172,21 @@ impl Disk {
 
     /// Returns the kept files that a program has written, and removes the oldest others beyond the limits.
     pub fn check_replaced_files(&self) -> Vec<LateWrite> {
-        let entries =
-            fs::read_dir(self.get_path(&get_location(""))).into_iter().flatten().flatten();
-        let names = entries.filter_map(|entry| entry.file_name().into_string().ok()).collect();
         let (mut unchanged, mut late_writes, mut usage) =
             (Vec::new(), Vec::new(), Usage::default());
-        let results = map_in_parallel(names, |name: String| self.check_replaced_file(&name));
+        let results =
+            map_in_parallel(self.list_replaced_locations(), |file| self.check_replaced_file(file));
         for result in results.into_iter().flatten() {
             match result {
                 Ok(file) => unchanged.push(file),
                 Err(late_write) => late_writes.push(late_write),
             }
         }
-        unchanged.sort_by_key(|(record, _)| Reverse(record.time_us));
+        unchanged.sort_by_key(|(record, ..)| Reverse(record.time_us));
         let start_us = get_time_us().saturating_sub(AGE_MAX.as_micros() as u64);
-        unchanged.retain(|(record, size)| record.time_us < start_us || !usage.try_add_file(*size));
-        map_in_parallel(unchanged, |(record, _)| {
-            let _ = fs::remove_file(self.get_path(&get_location(&record.format_name())));
-        });
+        unchanged
+            .retain(|(record, size, _)| record.time_us < start_us || !usage.try_add_file(*size));
+        map_in_parallel(unchanged, |(.., path)| _ = fs::remove_file(path));
         late_writes.sort();
         late_writes
     }
@@ -160,6 +196,10 @@ impl Disk {
 mod tests {
     use super::super::tests::create_tree;
     use super::*;
+
+    fn get_location(name: &str) -> String {
+        format!("{}/{name}", get_replaced_directory())
+    }
 
     /// Keeps a file with the content `old` as a command did `age` ago, and returns its location.
     fn keep_file(tree: &Disk, path: &str, age: Duration, is_stat_reliable: bool) -> String {
