@@ -289,12 +289,13 @@ async def test_files_stored_against_another_file_stay_deltas_in_a_backup(tmp_pat
         assert (await run_cli(None, "backup", "verify", backup))["damaged_versions"] == []
 
 
-async def restore_in_place(cluster, backup, *options):
+async def restore_in_place(cluster, backup, *options, expected_status=0):
     cluster.kill_nodes(cluster.nodes)
     cluster.wipe_nodes(cluster.nodes)
     cluster.restart_nodes(cluster.nodes)
     await cluster.wait_until_ready()
-    await run_cli(cluster.nodes[0].client, "backup", "restore", backup, *options)
+    admin = cluster.nodes[0].client
+    await run_cli(admin, "backup", "restore", backup, *options, expected_status=expected_status)
 
 
 async def test_restore_revokes_the_tokens_that_the_backup_cannot_vouch_for(tmp_path):

@@ -45,9 +45,10 @@ fn describe_difference(kind: DifferenceKind) -> (&'static str, &'static str) {
             "lost",
             "No site has your version any more. Save it again; if `deltastore status` does not list it, first repeat its deletion or change of case.",
         ),
-        DifferenceKind::Unreadable => {
-            ("hidden", "The token may not read it, so it is not updated; delete it to forget it.")
-        }
+        DifferenceKind::Unreadable => (
+            "hidden",
+            "The token may not read it, so it is not updated. To forget it, move it out of the workspace: after a restore it may be the last copy.",
+        ),
         DifferenceKind::OutsideTag => {
             ("untagged", "The tag covers only another directory, so this is left alone.")
         }

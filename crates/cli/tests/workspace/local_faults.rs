@@ -5,6 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Output};
 
 use crate::holder::FileHolder;
+use crate::merges::{edit_line, number_lines};
 use crate::unix::run_wrapped;
 use crate::user::{User, start_pair};
 
@@ -24,6 +25,28 @@ fn run_with_directory_fault(user: &User, directory: &str, injection: &str, argum
     let wrapper = ["strace", "-f", "-P", path.to_str().unwrap(), "-e", &injection];
     let output = run_wrapped(user, &wrapper, arguments);
     assert!(!output.status.success(), "{output:?}");
+}
+
+#[test]
+fn an_edit_after_a_sync_that_replaced_nothing_is_not_stale() {
+    let (_cluster, ann, bob) = start_pair(&[("art/a", &number_lines())]);
+    edit_line(&ann, "art/a", 5, "ann");
+    ann.run_json(&["save", "-m", "ann"], 0);
+    run_with_directory_fault(&bob, "art", "renameat2:signal=KILL", &["sync"]);
+    edit_line(&bob, "art/a", 25, "bob");
+    bob.run_json(&["save", "-m", "bob"], 3);
+    assert_eq!(bob.get_heads("art/a").len(), 2);
+}
+
+#[test]
+fn exact_sync_fails_if_it_cannot_remove_a_directory() {
+    let (_cluster, ann, bob) = start_pair(&[("plugins/old/a", "1"), ("plugins/b", "2")]);
+    ann.run_json(&["rm", "plugins/old"], 0);
+    ann.run_json(&["save", "-m", "remove"], 0);
+    run_with_directory_fault(&bob, "plugins", "unlinkat:error=EIO", &["sync", "--exact"]);
+    assert!(bob.root.join("plugins/old").read_dir().unwrap().next().is_none());
+    bob.run_json(&["sync", "--exact"], 0);
+    assert!(!bob.root.join("plugins/old").exists());
 }
 
 #[test]

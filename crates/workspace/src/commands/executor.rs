@@ -5,6 +5,7 @@
 //! interruption, `recover_writes` decides which writes happened. Last, empty directories are removed
 //! and names get their case; both steps depend on the state alone, so that they can be repeated.
 
+pub(crate) mod added_files;
 pub(crate) mod aliases;
 mod cached_ancestors;
 mod ignore_files;
@@ -22,6 +23,7 @@ use deltastore_model::{ErrorCode, fold_path};
 
 use crate::batches::{drop_batch, map_batch};
 use crate::commands::branch_merge::pending::end_reverted_merge;
+use crate::commands::executor::added_files::{prune_added_files, record_added_files};
 use crate::commands::executor::aliases::{record_aliases, rename_aliases};
 use crate::commands::executor::ignore_files::{prune_ignore_files, retain_ignore_files};
 use crate::commands::executor::permissions::update_moved_permissions;
@@ -51,6 +53,8 @@ use crate::workspace::Workspace;
 pub struct Applied {
     pub files: Vec<FileChange>,
     pub failures: Vec<Failure>,
+    /// The empty directories that could not be removed. The next command tries again.
+    pub directory_failures: Vec<Failure>,
     /// The files that failed because the version to write is purged.
     pub purged_keys: BTreeSet<String>,
     /// Whether `retain_lost_contents` has kept a file.
@@ -126,6 +130,7 @@ fn commit_intentions(workspace: &mut Workspace, plan: &mut Plan) -> Result<Pendi
     if !plan.writes.is_empty() {
         workspace.state.record_merge_reversals(&mut update, &plan.writes)?;
         retain_ignore_files(workspace, &mut update, plan)?;
+        record_added_files(&workspace.state, &mut update, &plan.writes)?;
         let writes = map_batch(&plan.writes, |w| (w.key.clone(), w.target.clone(), w.value));
         let renames = plan.list_renames().filter_map(|(old, new)| {
             let old_value = get_local_value(&old.local)?;
@@ -256,7 +261,8 @@ pub fn finish_writes(
     absent_keys: &HashSet<&str>,
     applied: &mut Applied,
 ) -> Result<()> {
-    prune_directories(workspace, absent_keys, update)?;
+    applied.directory_failures = prune_directories(workspace, absent_keys, update)?;
+    prune_added_files(&workspace.state, update, absent_keys)?;
     rename_aliases(workspace, update, applied)?;
     prune_ignore_files(workspace, update)?;
     if workspace.state.has_setting(setting::PENDING_WRITES) {

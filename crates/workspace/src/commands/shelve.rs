@@ -9,6 +9,7 @@ use deltastore_client::{CommitOptions, Error, Result, SaveRequest, SavedVersion}
 use deltastore_model::limits::CHANGE_ENTRY_COUNT_MAX;
 
 use crate::commands::gate::{Command, admit_command};
+use crate::commands::lost_versions::check_history;
 use crate::commands::observe::expand_selection;
 use crate::commands::save::bases::submit_with_bases;
 use crate::commands::save::submit::{create_save_entries, sum_upload_bytes};
@@ -63,6 +64,7 @@ pub async fn shelve_files(
     depot.cluster.keep_signatures();
     admit_command(workspace, Some(depot), Command::Export).await?;
     let (mut report, selection) = (SaveReport::default(), &expand_selection(workspace, selection)?);
+    report.locks.warnings = check_history(workspace, depot).await?;
     let rights = &mut Some(depot.fetch_rights().await?);
     let mut unsaved =
         select_unsaved_files(workspace, depot, selection, rights, options, &mut report).await?;

@@ -241,9 +241,10 @@ pub async fn switch_branch(
     admit_command(workspace, Some(depot), Command::Switch).await?;
     let included = workspace.state.get_included()?;
     let settle = async { if is_resumed { Ok(()) } else { check_settled(workspace, depot).await } };
-    let (tree, rights, ()) = futures::try_join!(
+    let (tree, rights, old_rights, ()) = futures::try_join!(
         depot.cluster.open_tree(prefix.as_str(), &TreeSelector::Heads),
         new_depot.fetch_rights(),
+        depot.fetch_rights(),
         settle
     )?;
     let phase = Phase::start("scan", || prefix.as_str());
@@ -264,6 +265,14 @@ pub async fn switch_branch(
     let mut plan = plan_writes(workspace, prefix, &listing, unsaved)?;
     drop(phase);
     if !is_resumed {
+        let mut replaced = plan.writes.iter().filter(|write| write.local.is_some());
+        if let Some(hidden) = replaced.find(|write| !old_rights.readable.contains(&write.key)) {
+            return Err(create_refusal(format!(
+                "the token may not read path={:?}, so it may be the last copy; move it out of the \
+                 workspace, and run `deltastore sync`",
+                hidden.file.path
+            )));
+        }
         check_replaced_files(depot, &plan).await?;
     }
     plan.update.put_setting(setting::PENDING_SWITCH, &prefix.as_str().into());

@@ -406,6 +406,15 @@ async fn apply_target(
             (Some(tree.number), tree.operations);
     }
     report.failures.extend(applied.failures);
+    for failure in applied.directory_failures {
+        match options.is_exact {
+            true => report.failures.push(failure),
+            false => report.locks.warnings.push(format!(
+                "the empty directory={:?} was not removed: {}",
+                failure.path, failure.message
+            )),
+        }
+    }
     Ok(report)
 }
 
@@ -496,6 +505,7 @@ fn complete_target(
         report.unmatched_includes = summary.unmatched_includes;
     }
     let (mut update, mut locator) = (Update::default(), Locator::new(&*workspace.files));
+    let mut missing = Vec::new();
     let mut files = workspace.state.list_unselected_files(&covered)?;
     files.retain(|(key, _)| scope.selection.contains(key));
     files.extend(workspace.state.list_marked_files(&scope.selection.intersect(&covered))?);
@@ -508,8 +518,7 @@ fn complete_target(
                 let kind = DifferenceKind::OutsideTag;
                 report.differences.extend(is_tracked.then_some(Difference { path, kind }));
             } else if matches!(locator.find_file(key), Ok(None)) {
-                update.put_file(key, &FileState::default());
-                update.remove_setting(setting::CHECKPOINT);
+                missing.push((key.to_owned(), path));
             } else {
                 report.differences.push(Difference { path, kind: DifferenceKind::Unreadable });
             }
@@ -518,6 +527,22 @@ fn complete_target(
         } else if !heads.contains_key(key) {
             let shown_heads = file.shown_heads;
             heads.extend((!shown_heads.is_empty()).then(|| (key.into(), shown_heads)));
+        }
+    }
+    // A hidden file is forgotten once it is deleted. Without its old path, a rename would become a copy.
+    let mut moved_keys = HashSet::new();
+    if !missing.is_empty() {
+        let renames =
+            [find_unsaved_renames(workspace)?, find_unrecorded_moves(workspace)?].concat();
+        let is_visible = |(_, new_key): &(String, String)| scope.readable.contains(new_key);
+        moved_keys.extend(renames.into_iter().filter(is_visible).map(|(old_key, _)| old_key));
+    }
+    for (key, path) in missing {
+        if moved_keys.contains(&key) {
+            report.differences.push(Difference { path, kind: DifferenceKind::Unreadable });
+        } else {
+            update.put_file(&key, &FileState::default());
+            update.remove_setting(setting::CHECKPOINT);
         }
     }
     workspace.state.commit_update(update).map(|()| report)

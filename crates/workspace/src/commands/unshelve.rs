@@ -5,16 +5,20 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use deltastore_client::{Error, Result, Shelf, ShelvedFile, Version};
+use deltastore_client::{ChangeSelector, Error, Result, Shelf, ShelvedFile, Version};
 use deltastore_model::{Origin, fold_path};
 
 use crate::commands::executor::commit_files;
 use crate::commands::gate::{Command, admit_command};
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{MergeOutcome, apply_merge, check_affected_files, plan_merge};
-use crate::commands::observe::{expand_selection, load_constraints, observe_files, observe_keys};
+use crate::commands::observe::{
+    expand_selection, load_constraints, observe_files, observe_keys, observe_path,
+};
 use crate::commands::pick::locate_files;
+use crate::commands::resolve::conflicts::{record_shown_files, withdraw_shown_files};
 use crate::commands::restore::revert_files;
+use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::plan::merge::sides::{FileSides, SavedFile, pair_files};
 use crate::plan::merge::{MergeOptions, PickPolicy};
 use crate::plan::{Plan, WorkingFile};
@@ -23,6 +27,7 @@ use crate::remote::depot::Depot;
 use crate::report::{DifferenceKind, SyncReport, UnshelveReport};
 use crate::selection::Selection;
 use crate::state::file::{Base, FileState, FileValue, Relation, Source};
+use crate::state::pins::Pin;
 use crate::state::{Update, setting};
 use crate::workspace::Workspace;
 
@@ -48,6 +53,28 @@ fn pair_sides(prefix: &Prefix, files: &[&ShelvedFile], selection: &Selection) ->
         base.iter().chain(theirs).any(|saved| selection.contains(saved.get_key()))
     });
     sides
+}
+
+/// Adds to `sides` the selected deletions among `files` whose parents a damaged backup has lost. An empty
+/// file stands for such a parent, so that any content conflicts.
+fn add_deletions_without_base(
+    workspace: &Workspace,
+    files: &[&ShelvedFile],
+    selection: &Selection,
+    sides: &mut Vec<FileSides>,
+) -> Result<()> {
+    let deletions = files.iter().filter(|file| file.version.deleted && file.base.is_none());
+    for ShelvedFile { version, .. } in deletions {
+        let working = observe_path(workspace, workspace.prefix.get_relative_path(&version.path))?;
+        let is_located = sides.iter().flat_map(|file| &file.ours).any(|o| o.key == working.key);
+        if working.local.is_some() && selection.contains(&working.key) && !is_located {
+            let value = Some(FileValue::create_empty());
+            let base = Base { value, ..Base::from_version(version) };
+            let base = SavedFile::new(&working.file.path, version.path.clone(), base);
+            sides.push(FileSides { base, ours: Some(working), theirs: None });
+        }
+    }
+    Ok(())
 }
 
 /// Returns the working file of each of `files` that has the shelved value.
@@ -167,6 +194,7 @@ async fn merge_shelf(
     let start_ids = HashMap::from_iter(bases.map(|base| (base.get_key().into(), base.source.id)));
     let start_ids = Some(&start_ids).filter(|_| !skips_locks);
     locate_files(workspace, [depot, depot], &constraints, &mut sides, start_ids).await?;
+    add_deletions_without_base(workspace, files, selection, &mut sides)?;
     let options = MergeOptions { policy, skips_locks, ..MergeOptions::default() };
     let chain_keys = list_chain_keys(&sides);
     let plan = plan_merge(workspace, depot, &constraints, sides, options).await?;
@@ -223,6 +251,45 @@ pub async fn unshelve_files(
     merge_shelf(workspace, depot, (shelf, &files), selection, options).await
 }
 
+/// Fails if one of `files` is renamed from a path that is not included, and that has other edits in the
+/// tree of `pin`. As an addition, it would lack them.
+async fn check_excluded_sources(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    files: &[&ShelvedFile],
+    (selection, pin): (&Selection, Option<&Pin>),
+) -> Result<()> {
+    let (prefix, included) = (&workspace.prefix, workspace.state.get_included()?);
+    let renamed = files.iter().filter(|ShelvedFile { version, .. }| {
+        version.origin == Some(Origin::Rename) && selection.contains(&prefix.get_key(&version.path))
+    });
+    let sources = renamed.filter_map(|file| file.source.as_ref());
+    let sources = sources.filter_map(|source| Some((prefix.find_key(&source.path)?, source)));
+    let sources = BTreeMap::from_iter(sources.filter(|(key, _)| !included.contains(key)));
+    if sources.is_empty() {
+        return Ok(());
+    }
+    let target = &match pin {
+        Some(Pin::Tag(name)) => SyncTarget::Tag(name.clone()),
+        Some(Pin::Change(number)) => SyncTarget::Change(ChangeSelector::Number(*number)),
+        None => SyncTarget::Heads,
+    };
+    let keys = &Selection::from_iter(sources.keys().cloned());
+    let request = TargetRequest { selection: keys, included: keys, target, needs_all_files: true };
+    let heads = fetch_target(&workspace.state, depot, &request).await?.heads;
+    for (key, source) in sources {
+        let value = FileValue::from_version(source);
+        if heads.get(&key).is_none_or(|heads| heads.iter().any(|head| head.base.value != value)) {
+            return Err(Error::NeedsDecision(format!(
+                "the shelf was not applied, because it renames path={:?}, which has changed since \
+                 and is not included; add its directory with --include",
+                prefix.get_relative_path(&source.path)
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Merges the included files of `shelf` into the tree of the sync that gave `report`, without locks.
 pub async fn add_shelf_to_sync(
     workspace: &mut Workspace,
@@ -231,10 +298,14 @@ pub async fn add_shelf_to_sync(
     selection: &Selection,
     report: &mut SyncReport,
 ) -> Result<()> {
+    // After an error, nobody prints `report`.
+    let shown = [&report.conflicts[..], &report.unsaved, &report.open].concat();
+    withdraw_shown_files(workspace, shown.iter())?;
     admit_command(workspace, Some(depot), Command::Modify).await?;
     let included = workspace.state.get_included()?;
     let mut files = Vec::from_iter(&shelf.files);
     files.retain(|file| included.contains(&workspace.prefix.get_key(&file.version.path)));
+    check_excluded_sources(workspace, depot, &files, (selection, report.pin.as_ref())).await?;
     let options = UnshelveOptions { policy: PickPolicy::Report, skips_locks: true };
     let outcome = merge_shelf(workspace, depot, (shelf, &files), selection, options).await?;
     report.shelf = Some(Box::new(outcome));
@@ -248,5 +319,5 @@ pub async fn add_shelf_to_sync(
                 || !keys.contains(&fold_path(&difference.path))
         });
     }
-    Ok(())
+    record_shown_files(workspace, shown.iter())
 }

@@ -110,6 +110,13 @@ impl Depot<'_> {
                 let earlier = parent.map(|(_, base)| EarlierBase { base, may_be_loaded: true });
                 file.earlier_bases = Vec::from_iter(earlier);
                 file.stat = local.get_reliable_stat().filter(|_| equal.is_some());
+                // A file that was written after a successor may undo it. As a copy, it is unsaved work.
+                let written_ns = i128::from(local.stat.modified_ns.max(local.stat.changed_ns));
+                let mut later = log.iter().take_while(|later| later.id != version.id);
+                let is_head = file.shown_heads.iter().any(|head| head.base.value == base.value);
+                if !is_head && later.any(|later| later.time.as_nanosecond() <= written_ns) {
+                    file.source = self.prefix.create_source(&file.path, file.base)?;
+                }
             }
             None if log.first().is_some_and(|version| version.deleted) => {
                 let earlier =

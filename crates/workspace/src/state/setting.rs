@@ -19,6 +19,7 @@ use crate::state::pending::{
 };
 use crate::state::pending_merge::PendingMerge;
 use crate::state::pins::{Pin, Pins};
+use crate::state::replacements::Replacement;
 use crate::state::sentinels::Sentinel;
 use crate::state::{State, Update};
 
@@ -47,6 +48,8 @@ pub const LOCK_HOLDER: Setting<LockHolder> = Setting::new("\0lock_holder");
 pub const HAS_UNKNOWN_HOLDER: Setting<bool> = Setting::new("\0has_unknown_holder");
 /// Present in a state of 0.3.1 or earlier, until `fetch_missing_file_ids` has run.
 pub const LACKS_FILE_IDS: Setting<bool> = Setting::new("\0lacks_file_ids");
+/// By key, the deletion that a new file without a source succeeds. See `executor::added_files`.
+pub const ADDED_FILES: Setting<BTreeMap<String, Option<VersionId>>> = Setting::new("\0added_files");
 pub const ALIASES: Setting<Aliases> = Setting::new("\0aliases");
 pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
     Setting::new("\0obsolete_directories");
@@ -94,6 +97,9 @@ pub const UNFINISHED_SAVES: Setting<Vec<(String, Selection)>> = Setting::new("\0
 pub const PENDING_CHECKS: Setting<PendingChecks> = Setting::new("\0pending_checks");
 pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
 pub const PENDING_MERGE: Setting<PendingMerge> = Setting::new("\0pending_merge");
+/// By key, the records that `PENDING_WRITES` have replaced in advance.
+pub const PENDING_REPLACEMENTS: Setting<Vec<(String, Replacement)>> =
+    Setting::new("\0pending_replacements");
 pub const PENDING_SAVE: Setting<PendingSave> = Setting::new("\0pending_save");
 /// The files of `PENDING_SAVE` that `edit` has marked since. Its record keeps their marks.
 pub const REOPENED_KEYS: Setting<BTreeSet<String>> = Setting::new("\0reopened_keys");

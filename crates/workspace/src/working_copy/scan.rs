@@ -12,9 +12,10 @@ use deltastore_scheduler::Phase;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
+use crate::commands::executor::added_files::list_added_keys;
 use crate::commands::patterns::load_inherited_files;
 use crate::names::{
-    DIRECTORY_MARKER, IGNORE_FILE, LOST_AND_FOUND, STATE_DIRECTORY, check_portable_path,
+    DIRECTORY_MARKER, IGNORE_FILE, LOST_AND_FOUND, STATE_DIRECTORY, check_portable_path, is_marker,
     is_partial_download, is_reserved,
 };
 use crate::paths::{join_path, split_path};
@@ -422,6 +423,31 @@ impl Scanner<'_> {
         selected_keys.try_for_each(|key| self.add_unseen_files(locator, key))
     }
 
+    /// Adds the new files that a command has written, and that the walk has ignored.
+    fn add_ignored_additions(&self, locator: &mut Locator) -> Result<()> {
+        let (state, mut scan) = (&self.workspace.state, self.scan.lock());
+        let mut keys = list_added_keys(state)?;
+        keys.retain(|key| self.selection.contains(key) && !is_marker(key));
+        for candidate in scan.candidates.iter().filter(|candidate| candidate.location.is_some()) {
+            keys.remove(&candidate.key);
+        }
+        let mut found_keys = HashSet::new();
+        for key in keys {
+            // The walk has reported a directory that cannot be read.
+            let Ok(Some(location)) = locator.find_file(&key) else { continue };
+            let file = FileState { path: location.clone(), ..state.find_file(&key, &location)? };
+            found_keys.insert(key.clone());
+            scan.candidates.push(Candidate { key, file, location: Some(location), size: None });
+        }
+        // A marked record that the walk did not see is a candidate without a location.
+        scan.candidates
+            .retain(|found| found.location.is_some() || !found_keys.contains(&found.key));
+        if let Some(unversioned) = self.unversioned.filter(|_| !found_keys.is_empty()) {
+            unversioned.lock().ignored.retain(|path| !found_keys.contains(&fold_path(path)));
+        }
+        Ok(())
+    }
+
     /// A file in an unreadable directory or in another workspace is a failure, never a deletion.
     fn add_unseen_file(&self, locator: &mut Locator, record: &FileRecord) -> Result<()> {
         let (key, summary) = (record.get_key(), record.get_summary()?);
@@ -487,7 +513,9 @@ fn run_scanner(
         unversioned,
     };
     scanner.scan_root(&scanner.inherited_files, None)?;
-    scanner.add_unseen_files(&mut Locator::new(&*workspace.files), "")?;
+    let locator = &mut Locator::new(&*workspace.files);
+    scanner.add_unseen_files(locator, "")?;
+    scanner.add_ignored_additions(locator)?;
     let mut scan = scanner.scan.into_inner();
     scan.candidates.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
     scan.candidates.dedup_by(|second, first| {

@@ -105,6 +105,12 @@ pub fn recover_writes(workspace: &mut Workspace) -> Result<()> {
         finish_renames(workspace, &pending_renames, &mut written)?;
         sync_ancestors(&*workspace.files, keys.clone())?;
     }
+    for (key, previous) in workspace.state.get_or_default(setting::PENDING_REPLACEMENTS)? {
+        if !written.contains_key(&key) {
+            update.put_replacement(&key, &previous);
+        }
+    }
+    update.remove_setting(setting::PENDING_REPLACEMENTS);
     for (key, target, value) in &pending {
         if let Some(local) = written.get(key) {
             let local = local.as_ref().filter(|_| *value == target.get_base_value());

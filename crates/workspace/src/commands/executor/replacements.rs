@@ -9,9 +9,9 @@ use crate::batches::map_batch;
 use crate::commands::executor::writer::WriteResult;
 use crate::plan::{Write, WriteSource};
 use crate::remote::depot::Depot;
-use crate::state::Update;
 use crate::state::file::{FileMode, FileValue};
 use crate::state::replacements::Replacement;
+use crate::state::{Update, setting};
 use crate::working_copy::get_local_value;
 use crate::workspace::Workspace;
 
@@ -90,6 +90,10 @@ pub fn record_replacements(
         });
         replacing.push(ReplacingWrite { index, previous, needs_watch });
     }
+    if !replacing.is_empty() {
+        let previous = replacing.iter().map(|r| (writes[r.index].key.clone(), r.previous.clone()));
+        update.put_setting(setting::PENDING_REPLACEMENTS, &previous.collect());
+    }
     Ok(replacing)
 }
 
@@ -118,6 +122,9 @@ pub fn finish_replacements(
     replacing: Vec<ReplacingWrite>,
     update: &mut Update,
 ) {
+    if !replacing.is_empty() {
+        update.remove_setting(setting::PENDING_REPLACEMENTS);
+    }
     for ReplacingWrite { index, previous, .. } in &replacing {
         if results[*index].is_err() {
             update.put_replacement(&writes[*index].key, previous);

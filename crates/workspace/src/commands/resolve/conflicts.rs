@@ -52,6 +52,28 @@ pub async fn show_conflicts(
     report_collisions(&workspace.state, &collisions, &all_heads, &mut conflicts).map(|()| conflicts)
 }
 
+/// Records that `conflicts` may not reach the user, until `record_shown_files`.
+pub fn withdraw_shown_files<'a>(
+    workspace: &mut Workspace,
+    conflicts: impl Iterator<Item = &'a Conflict>,
+) -> Result<()> {
+    let mut update = Update::default();
+    for key in collect_keys(&Vec::from_iter(conflicts)) {
+        let mut file = workspace.state.find_file(&key, &key)?;
+        if !file.shown_heads.is_empty() {
+            file.conflict.is_unreported = true;
+            update.put_file(&key, &file);
+        }
+    }
+    workspace.state.commit_update(update)
+}
+
+/// Returns the keys of `conflicts` and of their nested paths.
+fn collect_keys(conflicts: &[&Conflict]) -> BTreeSet<String> {
+    let nested_paths = conflicts.iter().flat_map(|conflict| &conflict.nested_paths);
+    conflicts.iter().map(|c| c.get_key()).chain(nested_paths.map(|path| fold_path(path))).collect()
+}
+
 /// Records that `conflicts` are reported, and which of them have a working file.
 pub fn record_shown_files<'a>(
     workspace: &mut Workspace,
@@ -60,8 +82,7 @@ pub fn record_shown_files<'a>(
     let (mut locator, mut update) = (Locator::new(&*workspace.files), Update::default());
     let conflicts = Vec::from_iter(conflicts);
     let keys = BTreeSet::from_iter(conflicts.iter().map(|conflict| conflict.get_key()));
-    let nested_paths = conflicts.iter().flat_map(|conflict| &conflict.nested_paths);
-    for key in &keys | &nested_paths.map(|path| fold_path(path)).collect() {
+    for key in collect_keys(&conflicts) {
         let file = workspace.state.find_file(&key, &key)?;
         let mut conflict = ConflictRecord { is_unreported: false, ..file.conflict.clone() };
         if keys.contains(&key) && matches!(locator.find_file(&key), Ok(Some(_))) {

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use deltastore_client::Result;
 use deltastore_model::fold_path;
 
+use crate::commands::executor::added_files::list_added_keys;
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::find_unsaved_files;
 use crate::commands::status::collect_status;
@@ -112,8 +113,10 @@ pub async fn discard_changes(
     })?;
     workspace.state.commit_update(update)?;
     let (mut scan, mut unversioned) = scan_all_entries(workspace, selection)?;
+    let added_keys = list_added_keys(&workspace.state)?;
     let is_kept = |Candidate { key, file, location, .. }: &mut Candidate| {
-        location.is_some() && !file.is_tracked() && !is_marker(key) && protected.contains(key)
+        let is_untracked = location.is_some() && !file.is_tracked() && !added_keys.contains(key);
+        is_untracked && !is_marker(key) && protected.contains(key)
     };
     let mut kept_paths =
         Vec::from_iter(scan.candidates.extract_if(.., is_kept).map(|kept| kept.file.path));

@@ -95,8 +95,9 @@ pub async fn find_lost_files(
         }
         if let Some(source) = &file.source {
             let version = depot.cluster.get_version(&source.path, source.id).await;
-            let is_stored = ignore_error(version, ErrorCode::NotFound)?.is_some();
-            file.source = file.source.filter(|_| is_stored);
+            let version = ignore_error(version, ErrorCode::NotFound);
+            let is_lost = matches!(ignore_error(version, ErrorCode::Forbidden)?, Some(None));
+            file.source = file.source.filter(|_| !is_lost);
         }
         Ok((file != entry.1).then_some((key, file)))
     };
