@@ -60,7 +60,7 @@ A replica whose log has diverged does not offer its branches, so the children of
 
 Unmerged heads, a file that is also a directory, and a path that would get too long all stop a branch. Inheriting them silently was the easy way, but a release would then start with conflicts. The index
 instead marks each path that has ever been one of these, and the check reads only those. If every state of a file had one head, its history is a chain, so the marks miss nothing in any order of arrival.
-They add 0.3 µs to the 2.3 µs of a new file in the catalog (medians of 5 alternating runs of 200,000 files). The check's cost follows the number of files that ever had a conflict, and marks are never removed.
+They add 0.3 µs to the 2.3 µs of a new file in the catalog (medians of 5 alternating runs of 200,000 files). Marks were at first never removed, which [slowed every branch](../bugs/limits/resolved-conflicts-slow-branches.md).
 
 The destination is checked again by every replica when it applies the entry. Overlapping rounds and changes of the leader then need no care: a stale entry has no effect.
 

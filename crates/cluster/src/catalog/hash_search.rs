@@ -56,14 +56,7 @@ impl Request for SearchHashes {
                     entry.content.is_some_and(|content| hashes.contains(&content.hash))
                 };
                 let sequences = start_sequence..end.sequence;
-                let (stored, next) =
-                    catalog.scan_versions(sequences, STEP_VERSION_COUNT, &is_selected)?;
-                let mut versions = Vec::new();
-                for version in stored {
-                    let inheritors = catalog.list_inheritors(&version)?;
-                    versions.extend([version].into_iter().chain(inheritors));
-                }
-                Ok((versions, next))
+                catalog.scan_versions_with_inheritors(sequences, STEP_VERSION_COUNT, &is_selected)
             };
             let mut found;
             (found, start_sequence) = reader.read_at_positions(vec![end], false, scan).await?;

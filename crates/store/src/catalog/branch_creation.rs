@@ -122,6 +122,17 @@ impl Tables {
         let (depot, number) = (branch.destination.get_depot(), row.number);
         let source = branch.source.get_folded_directory();
         let range = PathRange::for_prefix(&source);
+        if branch.get_folded_destination().starts_with(&source)
+            && let Some(other) =
+                self.list_branches(&range).iter().find(|other| other.record.number <= number)
+        {
+            return Ok(Some(ErrorCode::InvalidRequest.with_message(format!(
+                "source={:?} contains both destination={:?} and the branch {:?}, so each such branch \
+                 would double its files; branch a directory that contains no branch, such as \
+                 `{depot}/main`",
+                branch.source.directory, branch.destination, other.record.branch.destination
+            ))));
+        }
         if let Some(operation) = self.find_unfinished_operation(depot, &range, number)? {
             return Ok(Some(ErrorCode::MultipleHeads.with_message(operation.to_string())));
         }
@@ -136,7 +147,7 @@ impl Tables {
             suffix_limit: Some((source.matches('/').count(), suffix_bytes_max)),
             reads_all_files: self.compute_suffix_bound(branch) > suffix_bytes_max,
         };
-        self.find_tree_defect(&range, row, &check)
+        self.find_tree_defect((depot, &range), row, &check)
     }
 }
 
@@ -183,7 +194,7 @@ impl Transaction<'_> {
         let PreparedBranch { mut stored } = prepared;
         let NumberedBranch { branch, id, time_us, .. } = &stored.record;
         let (depot, address) = (branch.destination.get_depot(), addresses.start);
-        let row = self.append_number(depot, (*id, 0), address..address + 1, *time_us);
+        let row = self.append_number(depot, (*id, 0), (address, 0), *time_us);
         (stored.record.number, stored.record.time_us) = (row.number, row.time_us);
         stored.addresses = addresses;
         self.batch.put(&keys::create_branch_key(address), &encode_value(&stored));

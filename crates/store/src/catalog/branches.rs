@@ -24,7 +24,7 @@ pub(super) struct StoredBranch {
     pub source: String,
     pub destination: String,
     pub source_row: NumberRow,
-    /// Bounds the bytes of an inherited path below the destination, unless it is a suspected defect.
+    /// Bounds the bytes of an inherited path below the destination, unless it is marked as long.
     pub suffix_bytes_max: usize,
     pub partition: Partition,
     /// The log that ends with the branch's entry.
@@ -45,6 +45,8 @@ pub(super) struct BranchTable {
     by_destination: BTreeMap<Vec<u8>, Arc<StoredBranch>>,
     by_address: BTreeMap<u64, Arc<StoredBranch>>,
     by_id: HashMap<ChangeId, Arc<StoredBranch>>,
+    /// By source, then by its number and the branch's address.
+    by_source: HashMap<String, BTreeMap<(ChangeNumber, u64), Arc<StoredBranch>>>,
     /// By partition and the length of `StoredBranch::head`.
     by_log_length: BTreeMap<(Partition, u64), Arc<StoredBranch>>,
 }
@@ -53,6 +55,8 @@ impl BranchTable {
     pub fn insert_branch(&mut self, branch: Arc<StoredBranch>) {
         self.by_destination.insert(branch.destination.clone().into_bytes(), branch.clone());
         self.by_log_length.insert((branch.partition, branch.head.length), branch.clone());
+        let position = (branch.source_row.number, branch.addresses.start);
+        self.by_source.entry(branch.source.clone()).or_default().insert(position, branch.clone());
         self.by_id.insert(branch.record.id, branch.clone());
         self.by_address.insert(branch.addresses.start, branch);
     }
@@ -112,6 +116,18 @@ impl Tables {
         let table = self.branches.read();
         let branches = table.by_address.range(addresses.start..addresses.end.max(addresses.start));
         branches.map(|(_, branch)| branch).find(|branch| is_selected(branch)).cloned()
+    }
+
+    /// Returns the first indexed branch of the folded `source` from `position` on, which is a number of
+    /// the source and an address.
+    pub(super) fn find_next_branch_of_source(
+        &self,
+        source: &str,
+        position: (ChangeNumber, u64),
+    ) -> Option<Arc<StoredBranch>> {
+        let table = self.branches.read();
+        let mut branches = table.by_source.get(source)?.range(position..).map(|(_, branch)| branch);
+        branches.find(|branch| self.is_indexed(branch)).cloned()
     }
 
     /// Returns the branches that the index reflects and whose destinations have a path in `range`.
@@ -203,29 +219,5 @@ impl Catalog {
         let path =
             tables.visit_version(address, |child| tables.require(child.entry.parse_path()))?;
         tables.find_inherited_version(&path, id)
-    }
-
-    /// Returns the versions that branches have inherited from `version`, directly or not.
-    pub fn list_inheritors(&self, version: &Version) -> Result<Vec<Version>> {
-        let (_session, tables) = (self.enter_session()?, &self.tables);
-        let depot = PathRange::for_prefix(&format!("{}/", version.entry.path.get_depot()));
-        let (branches, mut reader) = (tables.list_branches(&depot), TreeReader::new(tables));
-        let (mut inheritors, mut pending) =
-            (Vec::new(), vec![(version.clone(), 0 as ChangeNumber)]);
-        while let Some((source, number)) = pending.pop() {
-            for branch in branches.iter().filter(|branch| branch.source_row.number >= number) {
-                let Some(suffix) = source.entry.path.get_folded().strip_prefix(&branch.source)
-                else {
-                    continue;
-                };
-                let file = tables.get_file(&[&branch.destination, suffix].concat())?;
-                let id = branch.record.id.compute_inherited_id(source.id);
-                let mut versions = reader.list_inherited_versions(&file)?;
-                versions.retain(|inherited| inherited.id == id);
-                pending.extend(versions.iter().map(|next| (next.clone(), branch.record.number)));
-                inheritors.extend(versions);
-            }
-        }
-        Ok(inheritors)
     }
 }

@@ -1,7 +1,10 @@
 //! Finds what keeps a tree from being tagged or branched, without reading the tree.
 //!
-//! The index marks each *suspect*: a path that has ever had several heads, has been both a file and a
+//! The index marks each *suspect*: a path that has several heads (see `forks`), has been both a file and a
 //! directory, or is long. The marks depend on the order of arrival, but include every defect of any tree.
+//! A branch inherits no conflict and no collision, so only long paths are also sought in its sources.
+
+mod forks;
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
@@ -19,6 +22,7 @@ use super::trees::TreeReader;
 use super::{Catalog, keys};
 use crate::Result;
 use crate::index::{IndexBatch, IndexBytes};
+pub(super) use forks::put_fork_keys;
 
 /// A longer path is a suspect, because it may exceed the limit in a branch.
 pub(super) const SHORT_PATH_BYTES_MAX: usize = 512;
@@ -56,12 +60,17 @@ impl<'a> DefectMarker<'a> {
         self.marks
     }
 
-    pub fn add_suspect(&mut self, folded_path: &str) {
-        let key = keys::create_path_key(keys::SUSPECT_TABLE, folded_path.as_bytes());
+    pub fn add_collision(&mut self, folded_path: &str) {
+        let key = keys::create_path_key(keys::COLLISION_TABLE, folded_path.as_bytes());
         self.marks.suspects.insert(key);
     }
 
-    pub fn add_spelling(&mut self, path: &FilePath) -> Result<()> {
+    /// Adds the spelling and the length of a version's `path`.
+    pub fn add_path(&mut self, path: &FilePath) -> Result<()> {
+        if path.as_str().len() > SHORT_PATH_BYTES_MAX {
+            let key = keys::create_path_key(keys::LONG_PATH_TABLE, path.get_folded().as_bytes());
+            self.marks.suspects.insert(key);
+        }
         self.marks.spellings.add_file(self.tables, path)
     }
 
@@ -80,7 +89,7 @@ impl<'a> DefectMarker<'a> {
                 || !file.source_states.is_empty()
                 || entries.binary_search_by_key(&directory, |entry| entry.path.get_folded()).is_ok()
             {
-                self.add_suspect(directory);
+                self.add_collision(directory);
             }
         }
         Ok(())
@@ -95,7 +104,7 @@ impl<'a> DefectMarker<'a> {
                 is_directory || self.tables.is_directory(&layer.map_path(path.as_bytes()))?;
         }
         if is_directory {
-            self.add_suspect(path);
+            self.add_collision(path);
         }
         let directory = path.rsplit_once('/').map_or("", |(directory, _)| directory);
         if directory != self.last_directory {
@@ -116,7 +125,7 @@ impl<'a> DefectMarker<'a> {
             let path = &file.folded_path;
             let ends = path.match_indices('/').map(|(end, _)| end).chain([path.len()]);
             ends.filter(|&end| end > destination.len())
-                .for_each(|end| self.add_suspect(&path[..end]));
+                .for_each(|end| self.add_collision(&path[..end]));
             Ok(ControlFlow::<()>::Continue(()))
         });
         scan.map(drop)
@@ -176,21 +185,57 @@ impl Tables {
         Ok(self.index.get(&keys::create_path_key(keys::DIRECTORY_TABLE, folded_path))?.is_some())
     }
 
-    /// Returns the first defect within `range` of the tree at `row`.
+    /// Adds to `paths` the folded paths in `range` that follow `table` in a key.
+    fn collect_marked_paths(
+        &self,
+        table: &[u8],
+        range: &PathRange,
+        paths: &mut BTreeSet<String>,
+    ) -> Result<()> {
+        let [start, end] =
+            [&range.start, &range.end].map(|path| keys::create_path_key(table, path));
+        for (key, _) in self.index.scan(&start, Some(&end), usize::MAX)? {
+            paths.insert(self.require(str::from_utf8(&key[table.len()..]).ok())?.into());
+        }
+        Ok(())
+    }
+
+    /// Returns the folded paths in `range` of `depot` that may have differing heads at `number`, or
+    /// may also be directories.
+    pub(super) fn list_conflict_suspects(
+        &self,
+        (depot, range): (&str, &PathRange),
+        number: ChangeNumber,
+    ) -> Result<BTreeSet<String>> {
+        let mut paths = BTreeSet::new();
+        self.collect_marked_paths(keys::COLLISION_TABLE, range, &mut paths)?;
+        self.collect_forked_paths((depot, number), range, &mut paths)?;
+        Ok(paths)
+    }
+
+    /// Returns a defect within `range` of the tree of `depot` at `row`, the same on every replica.
     pub(super) fn find_tree_defect(
         &self,
-        range: &PathRange,
+        (depot, range): (&str, &PathRange),
         row: &NumberRow,
         check: &TreeCheck,
     ) -> Result<Option<Error>> {
         let mut reader = TreeReader::new(self);
+        if !check.allows_conflicts {
+            for path in self.list_conflict_suspects((depot, range), row.number)? {
+                if let Some(defect) = check.find_defect(&mut reader, &self.get_file(&path)?, row)? {
+                    return Ok(Some(defect));
+                }
+            }
+        }
         let visit = |file: File| {
             let defect = check.find_defect(&mut reader, &file, row)?;
             Ok(defect.map_or(ControlFlow::Continue(()), ControlFlow::Break))
         };
-        let flow = match check.reads_all_files {
-            true => self.scan_files(range, row.number, visit)?,
-            false => self.scan_suspects(range, row.number, visit)?,
+        let flow = match check.suffix_limit {
+            None => return Ok(None),
+            Some(_) if check.reads_all_files => self.scan_files(range, row.number, visit)?,
+            Some(_) => self.scan_long_paths((depot, range), row.number, visit)?,
         };
         Ok(flow.break_value())
     }
@@ -205,11 +250,9 @@ impl Catalog {
         number: ChangeNumber,
     ) -> Result<Option<Error>> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
-        let row = tables.require_number_row(prefix.get_depot().unwrap_or_default(), number)?;
-        tables.find_tree_defect(
-            &PathRange::for_prefix(prefix.as_str()),
-            &row,
-            &TreeCheck::default(),
-        )
+        let (depot, range) =
+            (prefix.get_depot().unwrap_or_default(), PathRange::for_prefix(prefix.as_str()));
+        let row = tables.require_number_row(depot, number)?;
+        tables.find_tree_defect((depot, &range), &row, &TreeCheck::default())
     }
 }

@@ -43,6 +43,11 @@ impl FileState {
         self.latest.address
     }
 
+    /// Returns whether it has several heads.
+    pub fn is_forked(&self) -> bool {
+        !matches!(&self.older, OlderHeads::Listed(older) if older.is_empty())
+    }
+
     /// Appends the heads. The most common state, one head that is not a deletion, takes no bytes.
     pub fn encode_heads(&self, output: &mut IndexBytes) {
         let Head { mut address, is_deletion } = self.latest;

@@ -289,15 +289,20 @@ impl Tables {
         self.scan_visible_files(range, &|branch| branch.record.number <= number_max, visit)
     }
 
-    /// Like `scan_files`, for the files that are suspected defects in some layer.
-    pub(super) fn scan_suspects<B>(
+    /// Like `scan_files`, for the files of `depot` whose path is long in some layer.
+    pub(super) fn scan_long_paths<B>(
         &self,
-        range: &PathRange,
+        (depot, range): (&str, &PathRange),
         number_max: ChangeNumber,
         mut visit: impl FnMut(File) -> Result<ControlFlow<B>>,
     ) -> Result<ControlFlow<B>> {
+        // Most depots have none, and a range may have very many segments.
+        let prefix = keys::create_path_key(keys::LONG_PATH_TABLE, format!("{depot}/").as_bytes());
+        if self.index.scan_prefix(&prefix, 1)?.is_empty() {
+            return Ok(ControlFlow::Continue(()));
+        }
         let is_visible = |branch: &StoredBranch| branch.record.number <= number_max;
-        self.scan_paths((keys::SUSPECT_TABLE, range), &is_visible, |path, _, _| {
+        self.scan_paths((keys::LONG_PATH_TABLE, range), &is_visible, |path, _, _| {
             visit(self.get_file(&path)?)
         })
     }

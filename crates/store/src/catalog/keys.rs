@@ -22,7 +22,7 @@ pub(super) const PARTITION_COUNT_KEY: &[u8] = b"P";
 pub(super) const BACKLOG_END_KEY: &[u8] = b"U";
 /// -> `INDEX_REVISION`, once the log has a session of format 3. Any other index is rebuilt.
 pub(super) const FORMAT_3_KEY: &[u8] = b"X";
-pub(super) const INDEX_REVISION: &[u8] = &[1];
+pub(super) const INDEX_REVISION: &[u8] = &[2];
 pub(super) const RESTAMP_TABLE: &[u8] = b"R";
 pub(super) const SESSION_START_TABLE: &[u8] = b"s";
 pub(super) const BRANCH_TABLE: &[u8] = b"b";
@@ -32,8 +32,12 @@ pub(super) const FILE_TABLE: &[u8] = b"F";
 pub(super) const DIRECTORY_TABLE: &[u8] = b"Y";
 /// Folded directory, 0, and a spelling of it -> nothing.
 pub(super) const SPELLING_TABLE: &[u8] = b"O";
-/// Folded path -> nothing, if it may be a defect of some tree.
-pub(super) const SUSPECT_TABLE: &[u8] = b"c";
+/// Folded path -> nothing, if its stored versions may collide with other files, or with inherited heads.
+pub(super) const COLLISION_TABLE: &[u8] = b"c";
+/// Folded path -> nothing, if it may exceed the limit in a branch.
+pub(super) const LONG_PATH_TABLE: &[u8] = b"l";
+/// Folded path -> nothing, while it has several stored heads.
+pub(super) const FORK_TABLE: &[u8] = b"f";
 
 pub(super) fn needs_filter(key: &[u8]) -> bool {
     key.first().is_some_and(u8::is_ascii_uppercase)
@@ -106,10 +110,37 @@ pub(super) fn create_history_prefix(first_address: u64) -> IndexBytes {
     concatenate(&[b"h", &encode_address(first_address)])
 }
 
+fn encode_complement(address: u64) -> [u8; ADDRESS_BYTES] {
+    encode_address(ADDRESS_MAX.saturating_sub(address))
+}
+
 /// -> the heads of a superseded `FileState`. A file's keys are in descending order of `address`.
 pub(super) fn create_history_key(first_address: u64, address: u64) -> IndexBytes {
-    let complement = encode_address(ADDRESS_MAX.saturating_sub(address));
-    concatenate(&[&create_history_prefix(first_address), &complement])
+    concatenate(&[&create_history_prefix(first_address), &encode_complement(address)])
+}
+
+/// -> nothing, if the version at `address` is a resolution. It is ordered and parsed like a history key.
+pub(super) fn create_resolution_key(first_address: u64, address: u64) -> IndexBytes {
+    concatenate(&[b"k", &encode_address(first_address), &encode_complement(address)])
+}
+
+/// With a folded path -> nothing, if the change has a resolution of that file.
+pub(super) fn create_resolved_path_prefix(change_address: u64) -> IndexBytes {
+    concatenate(&[b"p", &encode_address(change_address)])
+}
+
+pub(super) fn create_resolving_change_prefix(depot: &str) -> IndexBytes {
+    concatenate(&[b"E", depot.as_bytes(), b"/"])
+}
+
+/// -> nothing, if the change has a resolution. The number has the encoding of an address.
+pub(super) fn create_resolving_change_key(
+    depot: &str,
+    number: ChangeNumber,
+    change_address: u64,
+) -> IndexBytes {
+    let prefix = create_resolving_change_prefix(depot);
+    concatenate(&[&prefix, &encode_address(number), &encode_address(change_address)])
 }
 
 pub(super) fn parse_history_key(key: &[u8]) -> Option<u64> {

@@ -35,7 +35,7 @@ impl NumberRow {
     fn encode_fields(&self) -> IndexBytes {
         encode_value(&(
             self.change_address,
-            self.as_of - self.change_address,
+            self.as_of.wrapping_sub(self.change_address),
             self.time_us,
             self.digest,
             self.stamp_digest.to_le_bytes(),
@@ -47,7 +47,7 @@ impl NumberRow {
             postcard::from_bytes(fields).ok()?;
         let stamp_digest = StampDigest::from_le_bytes(stamp_bytes);
         let (number, as_of) =
-            (keys::parse_trailing_address(key)?, u64::checked_add(change_address, distance)?);
+            (keys::parse_trailing_address(key)?, u64::wrapping_add(change_address, distance));
         Some(Self { number, change_address, as_of, time_us, digest, stamp_digest })
     }
 }
@@ -134,13 +134,13 @@ impl Transaction<'_> {
         Ok(self.depots.get_mut(depot).expect("the depot is loaded"))
     }
 
-    /// Gives the next number of `depot`, which is loaded, to the change or branch `id`, whose records
-    /// start at `addresses`.
+    /// Gives the next number of `depot`, which is loaded, to the change or branch `id`, whose first
+    /// record is at `change_address`. Its stored versions start before `version_end`.
     pub(super) fn append_number(
         &mut self,
         depot: &str,
         (id, stamp_digest): (ChangeId, StampDigest),
-        addresses: Range<u64>,
+        (change_address, version_end): (u64, u64),
         time_us: i64,
     ) -> NumberRow {
         let state = self.depots.get_mut(depot).expect("the depot is loaded");
@@ -148,8 +148,8 @@ impl Transaction<'_> {
         let time_us = time_us.max(open_time_us.unwrap_or(i64::MIN));
         let row = NumberRow {
             number,
-            change_address: addresses.start,
-            as_of: last.as_of.max(addresses.end),
+            change_address,
+            as_of: last.as_of.max(version_end),
             time_us,
             digest: last.digest.include_change(id, time_us),
             stamp_digest: last.stamp_digest ^ stamp_digest,
@@ -175,9 +175,10 @@ impl Transaction<'_> {
         }
         let depot = change.first_path.get_depot();
         self.load_depot(depot)?;
-        let addresses = change.get_addresses();
+        let addresses = (change.address, change.get_addresses().end);
         let row = self.append_number(depot, (change.id, change.stamp_digest), addresses, time_us);
         self.batch.put_unordered(&change_key, &encode_value(&row.number));
+        self.number_resolutions(depot, row.number, change.address)?;
         if let Some(merge) = &change.merge {
             self.put_merge(merge, row.number);
         }

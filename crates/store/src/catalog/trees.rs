@@ -6,7 +6,9 @@ mod comparison;
 mod deletions;
 mod identified_operations;
 mod inheritance;
+mod inheritors;
 mod irregular_files;
+mod live_files;
 mod operations;
 mod reader;
 

@@ -11,7 +11,7 @@ use deltastore_model::{
 use parking_lot::MutexGuard;
 use smallvec::SmallVec;
 
-use super::defects::{DefectMarker, DefectMarks, SHORT_PATH_BYTES_MAX};
+use super::defects::{DefectMarker, DefectMarks, put_fork_keys};
 use super::file_ids::put_file_ids;
 use super::file_state::{FileState, Head, OlderHeads};
 use super::record::{ChangeLocation, FORMAT_VERSION, encode_session, encode_stamp};
@@ -122,16 +122,12 @@ impl EntryPlanner<'_> {
         }
         let older_heads = tables.plan_older_heads(file.state.as_ref(), parent_addresses)?;
         if path.get_system_name().is_none() && !path.is_shelf_path() {
-            self.marker.add_spelling(path)?;
-            let has_other_heads = match &file.state {
-                Some(_) => older_heads != OlderHeads::Listed(SmallVec::new()),
-                None => {
-                    self.marker.add_new_file(&file, self.entries)?;
-                    inherited_parents.len() < inherited_heads.len()
+            self.marker.add_path(path)?;
+            if file.state.is_none() {
+                self.marker.add_new_file(&file, self.entries)?;
+                if inherited_parents.len() < inherited_heads.len() {
+                    self.marker.add_collision(path.get_folded());
                 }
-            };
-            if has_other_heads || path.as_str().len() > SHORT_PATH_BYTES_MAX {
-                self.marker.add_suspect(path.get_folded());
             }
         }
         Ok(EntryPlan { id_key, file_state: file.state, older_heads, parents, inherited_parents })
@@ -215,8 +211,12 @@ impl Writer<'_> {
                 );
             }
             let latest = Head { address, is_deletion: entry.content.is_none() };
-            let first_address = plan.file_state.map_or(address, |state| state.first_address);
+            let first_address =
+                plan.file_state.as_ref().map_or(address, |state| state.first_address);
             let state = FileState { first_address, latest, older: plan.older_heads };
+            if let Some(previous) = &plan.file_state {
+                put_fork_keys(&mut batch, (&entry.path, location.addresses[0]), previous, &state);
+            }
             batch.put(&keys::create_file_key(entry.path.get_folded()), &state.encode());
         }
         let partition = self.catalog.get_partition(entries[0].path.get_depot());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use deltastore_model::{
     BranchRequest, CopySource, ErrorCode, FileHeads, Layout, LockAction, LockOwner, LockRequest,
-    LockRequestId, LogEntry, LogOperation, NumberedBranch, PathRange,
+    LockRequestId, LogEntry, LogOperation, NumberQuery, NumberedBranch, PathRange,
 };
 use deltastore_store::{
     AppliedEntry, BranchPlan, ChangeFilter, ComparisonQuery, FeedOffset, FileSelection,
@@ -25,18 +25,18 @@ fn parse_path(text: &str) -> FilePath {
     FilePath::parse(text).unwrap()
 }
 
-fn append_entry(catalog: &Catalog, operations: Vec<LogOperation>) -> LogEntry {
+pub fn append_entry(catalog: &Catalog, operations: Vec<LogOperation>) -> LogEntry {
     let partition = Layout::compute_partition("d", PARTITION_COUNT);
     let entry = LogEntry { previous: catalog.get_log_head(partition).unwrap(), operations };
     assert_eq!(catalog.apply_log_entry(partition, &entry).unwrap(), AppliedEntry::Stored);
     entry
 }
 
-fn create_number_operation(record: &ChangeRecord) -> LogOperation {
+pub fn create_number_operation(record: &ChangeRecord) -> LogOperation {
     LogOperation::Number { id: record.change.get_id(), time_us: 0 }
 }
 
-fn create_request(key: u32, source: &str, destination: &str) -> BranchRequest {
+pub fn create_request(key: u32, source: &str, destination: &str) -> BranchRequest {
     BranchRequest {
         header: create_record(key * 7, vec![create_entry("d/a", &[])]).change.get_header().clone(),
         source: parse_path(source),
@@ -46,7 +46,7 @@ fn create_request(key: u32, source: &str, destination: &str) -> BranchRequest {
     }
 }
 
-fn plan_operation(catalog: &Catalog, request: &BranchRequest) -> LogOperation {
+pub fn plan_operation(catalog: &Catalog, request: &BranchRequest) -> LogOperation {
     match catalog.plan_branch(request).unwrap() {
         BranchPlan::Create(branch) => {
             LogOperation::Branch { branch: branch.into(), site: "a".into(), time_us: 0 }
@@ -55,7 +55,15 @@ fn plan_operation(catalog: &Catalog, request: &BranchRequest) -> LogOperation {
     }
 }
 
-fn get_refusal(catalog: &Catalog, request: &BranchRequest) -> deltastore_model::Error {
+/// Returns the operation of a leader that does not check the source.
+pub fn create_unchecked_operation(catalog: &Catalog, request: &BranchRequest) -> LogOperation {
+    let query = request.number.map_or(NumberQuery::Last, NumberQuery::Number);
+    let source = catalog.find_numbered_change("d", query).unwrap().unwrap();
+    let branch = request.create_branch(source.number, source.digest).into();
+    LogOperation::Branch { branch, site: "a".into(), time_us: 0 }
+}
+
+pub fn get_refusal(catalog: &Catalog, request: &BranchRequest) -> deltastore_model::Error {
     match catalog.plan_branch(request).unwrap() {
         BranchPlan::Refuse(refusal) => refusal.error,
         plan => panic!("{plan:?}"),
@@ -234,7 +242,18 @@ impl Model {
             assert!(!matches!(catalog.plan_branch(&request).unwrap(), BranchPlan::Create(_)));
             return;
         }
-        self.entries.push(append_entry(catalog, vec![plan_operation(catalog, &request)]));
+        let source_prefix = format!("{}/", source.to_lowercase());
+        let branches = catalog.list_branches(&source_prefix).unwrap();
+        let is_doubling = prefix.starts_with(&source_prefix)
+            && branches.iter().any(|other| other.number <= number as u64);
+        // A log of 0.4.0 may have such a branch.
+        let operation = if is_doubling {
+            assert_eq!(get_refusal(catalog, &request).code, ErrorCode::InvalidRequest);
+            create_unchecked_operation(catalog, &request)
+        } else {
+            plan_operation(catalog, &request)
+        };
+        self.entries.push(append_entry(catalog, vec![operation]));
         let numbered = catalog.list_branches(&prefix).unwrap().remove(0);
         assert_eq!(numbered.number as usize, self.trees.len());
         self.add_number(copy_tree(tree, &numbered));
@@ -285,9 +304,11 @@ impl Model {
             expected.sort_by_key(|version| version.id);
             assert_eq!(log, expected);
         }
-        let stored =
-            self.list_versions().filter(|v| v.entry.content.is_some() && !v.is_inherited());
-        let inheritors = stored.flat_map(|version| catalog.list_inheritors(version).unwrap());
+        let (sequences, is_live) =
+            (0..catalog.get_position().sequence, |e: &Entry| e.content.is_some());
+        let (versions, _) =
+            catalog.scan_versions_with_inheritors(sequences, usize::MAX, &is_live).unwrap();
+        let inheritors = versions.iter().filter(|version| version.is_inherited());
         let expected = self.list_versions().filter(|version| version.is_inherited());
         assert_eq!(BTreeSet::from_iter(inheritors.map(|v| v.id)), expected.map(|v| v.id).collect());
     }
@@ -506,10 +527,13 @@ fn a_destination_that_makes_a_path_too_long_is_refused() {
     let catalog = open_catalog(&MemoryDisk::new(0), 1);
     save_numbered(&catalog, 1, &format!("d/long/{}", "a".repeat(1000)));
     save_numbered(&catalog, 2, &format!("d/short/{}", "a".repeat(400)));
-    let create_name = |length: usize| format!("d/x/{}", "b".repeat(length - 4));
+    let create_name = |length: usize| format!("d/y/{}", "b".repeat(length - 4));
     append_entry(
         &catalog,
-        vec![plan_operation(&catalog, &create_request(1, "d/short", &create_name(500)))],
+        vec![plan_operation(
+            &catalog,
+            &create_request(1, "d/short", &create_name(500).replace("y", "x")),
+        )],
     );
     // The last source has only an inherited file, with 897 bytes below it.
     for (source, length_max) in [("d/long", 23), ("d/short", 623), ("d/x", 126)] {

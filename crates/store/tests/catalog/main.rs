@@ -5,6 +5,7 @@ mod depot_log;
 mod faults;
 mod file_ids;
 mod fuzz;
+mod long_histories;
 mod many_heads;
 mod model;
 mod operations;

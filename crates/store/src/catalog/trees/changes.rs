@@ -9,7 +9,7 @@ use deltastore_model::api::{ChangeDocument, SharedFields, UnfinishedOperation, c
 use deltastore_model::{ChangeNumber, PathRange, PathSet};
 use serde::{Deserialize, Serialize};
 
-use super::comparison::PAGE_BYTES_TARGET;
+use super::comparison::{PAGE_BYTES_TARGET, PAGE_STEP_COUNT_MAX};
 use super::operations::Operations;
 use super::reader::{SCAN_COUNT, TreeHead, TreeReader};
 use crate::Result;
@@ -70,9 +70,25 @@ fn compute_encoded_size(value: &impl Serialize) -> usize {
 
 struct ChangeSearch<'a> {
     tables: &'a Tables,
+    reader: TreeReader<'a>,
     filter: &'a ChangeFilter,
     page: ChangePage,
     byte_count: usize,
+}
+
+impl TreeReader<'_> {
+    /// Returns whether `branch`, which has `row`, inherits a file in `paths`.
+    fn has_inherited_file(
+        &mut self,
+        (branch, row): (&StoredBranch, &NumberRow),
+        paths: &PathSet,
+    ) -> Result<bool> {
+        let (destination, run) =
+            (branch.get_destination_range(), paths.find_run(&branch.destination));
+        // A source without a live file is refused.
+        Ok(run.is_included && run.end >= destination.end
+            || self.has_selected_live_file((paths, &destination), row)?)
+    }
 }
 
 impl Tables {
@@ -92,15 +108,6 @@ impl Tables {
         let SharedFields { author, message, time, site, forced } = branch.get_shared_fields();
         let (number, id, is_incomplete) = (row.number, branch.record.id, false);
         Ok(ChangeDocument { number, id, time, author, message, site, forced, is_incomplete })
-    }
-
-    /// Returns whether `branch`, which has `row`, inherits a file in `paths`.
-    fn has_inherited_file(
-        &self,
-        (branch, row): (&StoredBranch, &NumberRow),
-        paths: &PathSet,
-    ) -> Result<bool> {
-        TreeReader::new(self).has_selected_live_file((paths, &branch.get_destination_range()), row)
     }
 
     /// Returns up to about `limit` versions of the change or branch at `row` in `paths`, and the next
@@ -155,7 +162,7 @@ impl Tables {
     /// Returns whether the change or branch at `row` has a version in `paths`.
     fn has_version_in(&self, row: &NumberRow, paths: &PathSet) -> Result<bool> {
         match self.find_row_branch(row) {
-            Some(branch) => self.has_inherited_file((&branch, row), paths),
+            Some(branch) => TreeReader::new(self).has_inherited_file((&branch, row), paths),
             None => {
                 self.visit_version(row.change_address, |first| self.has_entry_in(&first, paths))
             }
@@ -203,6 +210,7 @@ impl ChangeSearch<'_> {
         self.page.remaining.is_empty()
             || self.page.changes.len() >= self.filter.limit.max(1)
             || self.byte_count >= PAGE_BYTES_TARGET
+            || self.reader.skipped_count >= PAGE_STEP_COUNT_MAX
     }
 
     fn is_selected_author(&self, author: &str) -> bool {
@@ -210,11 +218,11 @@ impl ChangeSearch<'_> {
     }
 
     /// Returns the change or branch at `row`, if it is selected.
-    fn select_change(&self, row: &NumberRow) -> Result<Option<ChangeDocument>> {
+    fn select_change(&mut self, row: &NumberRow) -> Result<Option<ChangeDocument>> {
         let (tables, paths) = (self.tables, &self.filter.paths);
         if let Some(branch) = tables.find_row_branch(row) {
             let is_selected = self.is_selected_author(&branch.record.branch.header.author)
-                && tables.has_inherited_file((&branch, row), paths)?;
+                && self.reader.has_inherited_file((&branch, row), paths)?;
             return is_selected.then(|| tables.describe_number(row)).transpose();
         }
         tables.visit_version(row.change_address, |first| {
@@ -351,7 +359,8 @@ impl Catalog {
         }
         let remaining = filter.numbers.start.max(1)..filter.numbers.end;
         let page = ChangePage { changes: Vec::new(), remaining, unfinished_operations: Vec::new() };
-        let mut search = ChangeSearch { tables, filter, page, byte_count: 0 };
+        let reader = TreeReader::new(tables);
+        let mut search = ChangeSearch { tables, reader, filter, page, byte_count: 0 };
         if filter.times_us != (i64::MIN..=i64::MAX) {
             let start = search.find_time_boundary(|time_us| time_us < *filter.times_us.start())?;
             let end = search.find_time_boundary(|time_us| time_us <= *filter.times_us.end())?;

@@ -14,8 +14,8 @@ use crate::catalog::files::File;
 use crate::catalog::numbers::NumberRow;
 use crate::catalog::{Catalog, TreeDigests};
 
-/// A page ends after this many files, changes and entries were examined, selected or not.
-const PAGE_STEP_COUNT_MAX: usize = 32_768;
+/// A page ends after this many files, versions, changes and entries were examined, selected or not.
+pub(super) const PAGE_STEP_COUNT_MAX: usize = 32_768;
 /// A page also ends once it has this size.
 pub(super) const PAGE_BYTES_TARGET: usize = 2 << 20;
 /// The most files that are counted to choose between the two scans.
@@ -93,7 +93,7 @@ struct Comparison<'a> {
 impl Comparison<'_> {
     /// Counts one step, unless the page is complete.
     fn begin_step(&mut self) -> bool {
-        self.step_count += 1;
+        self.step_count += 1 + take(&mut self.reader.skipped_count);
         self.page.files.len() < self.limit
             && self.byte_count < PAGE_BYTES_TARGET
             && self.step_count <= PAGE_STEP_COUNT_MAX

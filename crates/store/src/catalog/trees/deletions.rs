@@ -6,7 +6,6 @@ use std::ops::RangeInclusive;
 use deltastore_model::ChangeId;
 
 use crate::Result;
-use crate::catalog::file_state::OlderHeads;
 use crate::catalog::files::File;
 use crate::catalog::numbers::NumberRow;
 use crate::catalog::tables::Tables;
@@ -30,7 +29,7 @@ impl KnownDeletions {
         };
         Ok(tables.rewind_file_state(current, row.as_of)?.is_none_or(|state| {
             state.latest.is_deletion
-                && matches!(&state.older, OlderHeads::Listed(older) if older.is_empty())
+                && !state.is_forked()
                 && self.addresses.iter().any(|(_, range)| range.contains(&state.latest.address))
         }))
     }

@@ -3,11 +3,9 @@
 //! They depend only on the depot log. An inherited version is stored nowhere, but the index has its
 //! children, so that a read need not walk the file's history to see whether it is still a head.
 
-use std::ops::ControlFlow;
-
 use deltastore_model::{
     BRANCH_ORIGIN_ATTRIBUTE, ChangeNumber, CopySource, Entry, FilePath, NumberedBranch, PathRange,
-    PathSet, Stamp, Version, VersionId, is_operation_attribute,
+    Stamp, Version, VersionId, is_operation_attribute,
 };
 
 use super::reader::{TreeHead, TreeReader};
@@ -15,7 +13,6 @@ use crate::Result;
 use crate::catalog::file_state::FileState;
 use crate::catalog::files::File;
 use crate::catalog::keys;
-use crate::catalog::numbers::NumberRow;
 use crate::catalog::tables::Tables;
 
 /// A stored head on its way through the layers, which change only these two fields.
@@ -118,25 +115,6 @@ impl TreeReader<'_> {
             }
         }
         Ok(false)
-    }
-
-    /// Returns whether a file in `range` has a head with content in the tree at `row`.
-    pub fn has_live_file(&mut self, range: &PathRange, row: &NumberRow) -> Result<bool> {
-        self.has_selected_live_file((&PathSet::from_iter([range.clone()]), range), row)
-    }
-
-    /// Like `has_live_file`, for the files of a set within a range.
-    pub fn has_selected_live_file(
-        &mut self,
-        selection: (&PathSet, &PathRange),
-        row: &NumberRow,
-    ) -> Result<bool> {
-        let flow = self.tables.scan_selection(selection, row.number, |file| {
-            let heads = self.find_heads(&file, row)?;
-            let is_live = heads.iter().any(|loaded| loaded.head.entry.content.is_some());
-            Ok(if is_live { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        })?;
-        Ok(flow.is_break())
     }
 
     /// Returns the versions that `file` has inherited, the newest source last, also those with a child.

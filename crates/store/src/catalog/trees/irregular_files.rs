@@ -1,14 +1,11 @@
 //! Lists the files of a tree that a tag cannot take as they are, from the index of suspects.
 
-use std::ops::ControlFlow;
-
 use deltastore_model::{ChangeNumber, FilePath, PathRange, PathSet, has_conflict};
 use serde::{Deserialize, Serialize};
 
 use super::reader::TreeReader;
 use crate::Result;
 use crate::catalog::Catalog;
-use crate::catalog::files::File;
 
 /// Keeps the result within one message.
 const FILE_COUNT_MAX: usize = 16_384;
@@ -34,14 +31,16 @@ impl Catalog {
         let (_session, tables) = (self.enter_session()?, &self.tables);
         let row = tables.require_number_row(depot, number)?;
         let (mut reader, mut files) = (TreeReader::new(tables), Vec::new());
-        let mut examine_file = |file: File| {
-            if !paths.contains(&file.folded_path) {
-                return Ok(ControlFlow::Continue(()));
-            }
+        let ranges = paths.get_outer_ranges(b"");
+        let Some((first, last)) = ranges.first().zip(ranges.last()) else { return Ok(Some(files)) };
+        let bounds = PathRange { start: first.start.clone(), end: last.end.clone() };
+        let suspects = tables.list_conflict_suspects((depot, &bounds), number)?;
+        for path in suspects.iter().filter(|path| paths.contains(path)) {
+            let file = tables.get_file(path)?;
             let heads = reader.find_heads(&file, &row)?;
             let entries = || heads.iter().map(|loaded| &loaded.head.entry);
             let Some(newest) = entries().rfind(|entry| entry.content.is_some()) else {
-                return Ok(ControlFlow::Continue(()));
+                continue;
             };
             let attributes = Vec::from_iter(entries().map(|entry| entry.attributes.to_map()));
             let hashes = entries().map(|entry| entry.content.map(|content| content.hash));
@@ -51,11 +50,7 @@ impl Catalog {
             if has_conflict || is_directory {
                 files.push(IrregularFile { path: newest.path.clone(), has_conflict, is_directory });
             }
-            let is_full = files.len() > FILE_COUNT_MAX;
-            Ok(if is_full { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        };
-        for range in paths.get_outer_ranges(b"") {
-            if tables.scan_suspects(range, number, &mut examine_file)?.is_break() {
+            if files.len() > FILE_COUNT_MAX {
                 return Ok(None);
             }
         }

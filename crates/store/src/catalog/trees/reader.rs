@@ -25,6 +25,8 @@ use crate::catalog::tables::{StoredVersion, Tables};
 pub(super) const SCAN_COUNT: usize = 256;
 /// How much longer each step of a search for an entry is than the previous one.
 const ENTRY_STEP_FACTOR: usize = 16;
+/// A walk bisects a chain after this many of its versions, which take about as long.
+const WALKED_VERSION_COUNT_MAX: usize = 8;
 /// Bounds the memory of the cached changes, whose messages may be long.
 const CACHED_CHANGE_COUNT_MAX: usize = 256;
 
@@ -57,13 +59,15 @@ pub(in crate::catalog) struct LoadedHead {
 /// Reads the first record of a change once, however many of its versions are read.
 pub(in crate::catalog) struct TreeReader<'a> {
     pub tables: &'a Tables,
+    /// The versions and deleted files that were read in vain. They count as steps of a page.
+    pub skipped_count: usize,
     /// By the address of the change.
     changes: HashMap<u64, Rc<CachedChange>>,
 }
 
 impl<'a> TreeReader<'a> {
     pub fn new(tables: &'a Tables) -> Self {
-        Self { tables, changes: HashMap::new() }
+        Self { tables, skipped_count: 0, changes: HashMap::new() }
     }
 
     fn load_change(&mut self, address: u64) -> Result<Rc<CachedChange>> {
@@ -135,7 +139,9 @@ impl<'a> TreeReader<'a> {
         // This replica may have applied versions with higher numbers, or with none, before these.
         let load = |address| {
             let loaded = self.load_head(address)?;
-            Ok((loaded.change.number.is_some_and(|number| number <= row.number), loaded))
+            let is_included = loaded.change.number.is_some_and(|number| number <= row.number);
+            self.skipped_count += usize::from(!is_included);
+            Ok((is_included, loaded))
         };
         let mut heads = tables.find_heads_among(&state, load, |loaded| &loaded.head.entry)?;
         heads.sort_unstable_by_key(|loaded| loaded.change.number);
@@ -157,9 +163,36 @@ impl StoredBranch {
 }
 
 impl Tables {
+    /// Returns the oldest version that `is_included` rejects in the chain of `current` that ends at
+    /// `address`, or else `address`. Every other ancestor of `address` is also rejected, or is its ancestor.
+    fn bisect_chain(
+        &self,
+        current: &FileState,
+        address: u64,
+        mut is_included: impl FnMut(u64) -> Result<bool>,
+    ) -> Result<u64> {
+        let get_state =
+            |address: u64| self.require(self.rewind_file_state(current.clone(), address + 1)?);
+        let last = get_state(address)?;
+        if last.is_forked() {
+            return Ok(address);
+        }
+        let (mut start, mut end) = (self.find_chain_start(&last)?, address);
+        while start < end {
+            let middle = start.midpoint(end);
+            let probe = get_state(middle)?.get_latest_address();
+            (start, end) = if probe < start || is_included(probe)? {
+                (middle + 1, end)
+            } else {
+                (start, probe)
+            };
+        }
+        Ok(end)
+    }
+
     /// Returns the heads among the versions that `load` includes. It walks from the heads of `state`
     /// towards the roots, children before parents, until every path has met an included version.
-    pub(in crate::catalog) fn find_heads_among<V>(
+    fn find_heads_among<V>(
         &self,
         state: &FileState,
         mut load: impl FnMut(u64) -> Result<(bool, V)>,
@@ -171,10 +204,15 @@ impl Tables {
         let _reservation = HeadReservation::acquire(&self.reserved_head_count, frontier.len())?;
         // Thousands of heads may have the same 64 parents.
         let (mut heads, mut parent_addresses) = (Vec::with_capacity(1), HashMap::new());
-        let mut open_count = frontier.len();
+        let (mut open_count, mut walked_count) = (frontier.len(), 0);
         while open_count > 0
-            && let Some((address, is_superseded)) = frontier.pop_last()
+            && let Some((mut address, is_superseded)) = frontier.pop_last()
         {
+            walked_count = if frontier.is_empty() { walked_count + 1 } else { 0 };
+            if walked_count > WALKED_VERSION_COUNT_MAX {
+                address = self.bisect_chain(state, address, |probe| Ok(load(probe)?.0))?;
+                walked_count = 0;
+            }
             open_count -= usize::from(!is_superseded);
             let (is_included, version) = load(address)?;
             let is_selected = is_included && !is_superseded;

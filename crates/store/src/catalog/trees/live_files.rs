@@ -1,0 +1,68 @@
+//! Tells whether a range of a tree has a file with content.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+
+use deltastore_model::{PathRange, PathSet};
+
+use super::reader::TreeReader;
+use crate::Result;
+use crate::catalog::numbers::NumberRow;
+use crate::index::compute_prefix_end;
+
+/// After this many deleted files in a row, the search turns to other paths first.
+const DELETED_FILE_COUNT_MAX: usize = 32;
+
+/// Splits `range` after the shortest prefix of its start that some of its paths lack.
+fn split_range(range: PathRange) -> Vec<PathRange> {
+    let PathRange { start, end } = range;
+    let mut bounds = (1..=start.len()).filter_map(|length| compute_prefix_end(&start[..length]));
+    match bounds.find(|bound| **bound < *end).map(|bound| bound.into_vec()) {
+        Some(bound) => {
+            vec![PathRange { start: bound.clone(), end }, PathRange { start, end: bound }]
+        }
+        None => vec![PathRange { start, end }],
+    }
+}
+
+impl TreeReader<'_> {
+    /// Returns whether a file in `range` has a head with content in the tree at `row`.
+    pub fn has_live_file(&mut self, range: &PathRange, row: &NumberRow) -> Result<bool> {
+        self.has_selected_live_file((&PathSet::from_iter([range.clone()]), range), row)
+    }
+
+    /// Like `has_live_file`, for the files of a set within a range. The search is breadth first, so a
+    /// deleted directory does not hide its live siblings for long.
+    pub fn has_selected_live_file(
+        &mut self,
+        (paths, bounds): (&PathSet, &PathRange),
+        row: &NumberRow,
+    ) -> Result<bool> {
+        let mut ranges = VecDeque::from([bounds.clone()]);
+        while let Some(range) = ranges.pop_front() {
+            let mut deleted_count = 0;
+            // It breaks with the last deleted path, or with none at a live file.
+            let flow = self.tables.scan_selection((paths, &range), row.number, |file| {
+                let heads = self.find_heads(&file, row)?;
+                if heads.iter().any(|loaded| loaded.head.entry.content.is_some()) {
+                    return Ok(ControlFlow::Break(None));
+                }
+                deleted_count += 1;
+                Ok(match deleted_count < DELETED_FILE_COUNT_MAX {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(Some(file.folded_path)),
+                })
+            })?;
+            self.skipped_count += deleted_count;
+            match flow {
+                ControlFlow::Continue(()) => {}
+                ControlFlow::Break(None) => return Ok(true),
+                ControlFlow::Break(Some(path)) => {
+                    let start = [path.as_bytes(), &[0]].concat();
+                    ranges.extend(split_range(PathRange { start, ..range }));
+                }
+            }
+        }
+        Ok(false)
+    }
+}
