@@ -48,7 +48,7 @@ An inherited parent is in no change, so nobody can send it.
 | accept the child without its parent | A site would list a destination with one file, and could not derive the file id |
 | the child names its branch | A new field, set on the save path, and it does not help a read that compares heads |
 | learn the peer's whole log before any pull | A rebuild would fetch all changes by id, in order, and not by ranges |
-| **a peer that lacks the versions names its next branch** | chosen. One round trip for each branch, and the log only as far as needed |
+| **a peer that lacks the versions names its next branch** | chosen. One round trip for each branch, and the log only [about as far as needed](../bugs/limits/rebuild-is-quadratic-in-branches.md) |
 
 Fetching changes and extending the log each hold a lock, and now each can need the other. So a page of log entries ends at its first branch, whose changes cannot need it, and a fetch releases its lock before it learns a log.
 

@@ -150,6 +150,12 @@ impl World {
         expected_errors.extend(has_conflict.then_some(ErrorCode::MultipleHeads));
         let is_contested = history.is_contested(intent, &plan.destination);
         expected_errors.extend(is_contested.then_some(ErrorCode::InvalidRequest));
+        let may_double = plan.destination.starts_with(&plan.source)
+            && history
+                .list_destinations(&plan.source)
+                .iter()
+                .any(|other| *other != plan.destination);
+        expected_errors.extend(may_double.then_some(ErrorCode::InvalidRequest));
         check_error(&result, &expected_errors);
         let branch = result.inspect_err(|error| match error.code {
             ErrorCode::OutcomeUnknown => count_event("branches unknown"),

@@ -1,8 +1,13 @@
 //! `deltastore inspect` and `verify`.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
+
 use deltastore_client::{Client, ListOptions, Version, ignore_error};
-use deltastore_model::api::{CatalogResult, ErrorReply, HolderDocument, VerifyResult};
-use deltastore_model::{ErrorCode, FilePath, Name, VersionId};
+use deltastore_model::api::{
+    CatalogResult, ErrorReply, FileDocument, HolderDocument, VerifyResult,
+};
+use deltastore_model::{ChangeId, ContentHash, ErrorCode, Name, StorageKey, VersionId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
@@ -134,8 +139,60 @@ impl VerifyReport {
     }
 }
 
-async fn verify_file(client: &Client, path: &FilePath) -> anyhow::Result<Vec<VerifyResult>> {
-    verify_versions(client, &client.get_log(path, None).await?).await
+/// The branches and the contents of the inherited versions that every site has verified. An inherited
+/// version is stored nowhere, so these two are all that can fail.
+#[derive(Default)]
+struct VerifiedInheritance {
+    branch_ids: HashSet<ChangeId>,
+    contents: HashSet<(StorageKey, Option<ContentHash>)>,
+}
+
+fn is_inherited(version: &Version) -> bool {
+    let source = version.copied_from.as_ref();
+    source.is_some_and(|source| version.change.compute_inherited_id(source.id) == version.id)
+}
+
+impl VerifiedInheritance {
+    fn contains(&self, version: &Version) -> bool {
+        self.branch_ids.contains(&version.change)
+            && self.contents.contains(&(version.storage_key, version.hash))
+    }
+
+    fn add_result(&mut self, version: &Version, result: &VerifyResult) {
+        if is_inherited(version)
+            && result.failure.is_none()
+            && result.sites.iter().all(|check| check.failure.is_none())
+        {
+            self.branch_ids.insert(version.change);
+            self.contents.insert((version.storage_key, version.hash));
+        }
+    }
+}
+
+/// Returns a result for each version of `file`. That of a version in `verified` has no sites.
+async fn verify_file(
+    client: &Client,
+    file: &FileDocument,
+    verified: &RefCell<VerifiedInheritance>,
+) -> anyhow::Result<Vec<VerifyResult>> {
+    // A file with a stored version has a stored head.
+    let log = match file.heads.iter().all(is_inherited) {
+        true => file.heads.clone(),
+        false => client.get_log(&file.path, None).await?,
+    };
+    let (known, versions): (Vec<_>, Vec<_>) =
+        log.into_iter().partition(|version| verified.borrow().contains(version));
+    let mut results = verify_versions(client, &versions).await?;
+    for (version, result) in versions.iter().zip(&results) {
+        verified.borrow_mut().add_result(version, result);
+    }
+    results.extend(known.into_iter().map(|Version { path, id, .. }| VerifyResult {
+        path: path.to_string(),
+        id,
+        failure: None,
+        sites: Vec::new(),
+    }));
+    Ok(results)
 }
 
 /// Verifies the contents of the shelf `name` under `prefix`.
@@ -184,8 +241,9 @@ pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<Ex
     }
     report.file_count = files.len();
     let bar = ProgressBar::for_count("verifying", files.len() as u64);
+    let verified = RefCell::default();
     let mut checks = stream::iter(&files)
-        .map(|file| verify_file(&client, &file.path))
+        .map(|file| verify_file(&client, file, &verified))
         .buffered(CONCURRENT_FILE_COUNT);
     while let Some(results) = checks.try_next().await? {
         results.into_iter().for_each(|result| report.add_result(result));

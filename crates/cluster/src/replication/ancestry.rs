@@ -1,7 +1,7 @@
 //! Applying changes after their parents, fetching those that this replica lacks.
 //!
 //! An inherited parent is in no change. It exists once the depot log is applied up to its branch, so a
-//! replica that has none of the requested versions names its next branch instead.
+//! replica that has none of the requested versions names its next branches instead.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque, btree_map};
 use std::sync::Arc;
@@ -64,15 +64,23 @@ fn list_parent_keys(record: &ChangeRecord, ids: Vec<VersionId>) -> Vec<VersionKe
 pub(crate) struct FetchChanges {
     version_ids: Vec<VersionId>,
     ancestor_count: usize,
-    /// If the caller takes a branch instead: the partition, and the length of its log before it found
-    /// the versions missing.
-    log: Option<(Partition, u64)>,
+    /// Present if the caller takes a branch instead.
+    missing_log: Option<MissingLog>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct MissingLog {
+    partition: Partition,
+    /// The length of the caller's log before it found the versions missing.
+    log_length: u64,
+    /// The most branches that the caller takes at once.
+    branch_count: usize,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Fetched {
     Changes(Vec<ChangeRecord>),
-    /// The chosen log up to the first branch that the caller lacks.
+    /// The chosen log up to a branch that the caller lacks.
     Branch(LogHead),
 }
 
@@ -97,13 +105,15 @@ impl Request for FetchChanges {
     }
 
     async fn serve(self, replicator: &Arc<Replicator>, _: &Arc<View>) -> Outcome<Fetched> {
-        let log = self.log;
+        let missing_log = self.missing_log;
         let read = move |replicator: &Replicator| self.read_changes(replicator);
-        match (replicator.executor.run_index_job(replicator, read).await, log) {
-            (Err(Failure::Absent), Some((partition, length)))
+        match (replicator.executor.run_index_job(replicator, read).await, missing_log) {
+            (Err(Failure::Absent), Some(MissingLog { partition, log_length, branch_count }))
                 if !replicator.replica.read_state().is_diverged(partition) =>
             {
-                let find = |catalog: &Catalog| catalog.find_next_branch_head(partition, length);
+                let find = |catalog: &Catalog| {
+                    catalog.find_later_branch_head(partition, log_length, branch_count)
+                };
                 replicator.catalog.access_store(find)?.map(Fetched::Branch).ok_or(Failure::Absent)
             }
             (outcome, _) => outcome.map(Fetched::Changes),
@@ -114,7 +124,7 @@ impl Request for FetchChanges {
 impl FetchChanges {
     /// Asks for the changes that hold `version_ids`, and nothing else.
     pub fn new(version_ids: Vec<VersionId>) -> Self {
-        Self { version_ids, ancestor_count: 0, log: None }
+        Self { version_ids, ancestor_count: 0, missing_log: None }
     }
 
     fn read_changes(self, replicator: &Replicator) -> Outcome<Vec<ChangeRecord>> {
@@ -167,6 +177,9 @@ pub(super) struct Orphans {
     byte_count: usize,
     /// The changes to apply next.
     queue: VecDeque<ChangeRecord>,
+    /// The branches that were requested for `records`. Each request examines all missing parents, so
+    /// it asks for one more branch than all earlier ones.
+    requested_branch_count: usize,
 }
 
 fn list_version_ids(record: &ChangeRecord) -> impl Iterator<Item = VersionId> + use<> {
@@ -297,18 +310,18 @@ impl Replicator {
     async fn pull_unlocked(
         self: &Arc<Self>,
         view: &Arc<View>,
-        target @ (_, takes_branches): (Partition, bool),
+        target @ (partition, takes_branches): (Partition, bool),
         mut keys: Vec<VersionKey>,
         source: Option<&Arc<Peer>>,
     ) -> Outcome<Option<MissingBranch>> {
         loop {
-            let log = self.read_log_length(target)?;
+            let log = self.describe_missing_log(target, 1)?;
             keys = self.executor.filter_in_steps(self, keys, Self::lacks_version).await?;
             if keys.is_empty() {
                 return Ok(None);
             }
             let (records, mut orphans) =
-                match self.fetch_changes(view, log, &keys, 0, source).await? {
+                match self.fetch_changes(view, (partition, log), &keys, 0, source).await? {
                     Ok(records) => (records, Orphans::default()),
                     Err(branch) => return Ok(Some(branch)),
                 };
@@ -320,13 +333,14 @@ impl Replicator {
         }
     }
 
-    /// Returns `partition`, and with `takes_branches` the length of its log.
-    fn read_log_length(
+    /// Returns the request for `branch_count` more branches of `partition`, if `takes_branches`.
+    fn describe_missing_log(
         &self,
         (partition, takes_branches): (Partition, bool),
-    ) -> Outcome<(Partition, Option<u64>)> {
+        branch_count: usize,
+    ) -> Outcome<Option<MissingLog>> {
         let head = takes_branches.then(|| self.get_log_head(partition)).transpose()?;
-        Ok((partition, head.map(|head| head.length)))
+        Ok(head.map(|head| MissingLog { partition, log_length: head.length, branch_count }))
     }
 
     fn lacks_version(&self, key: &VersionKey) -> Outcome<bool> {
@@ -344,7 +358,8 @@ impl Replicator {
     ) -> Outcome<Option<MissingBranch>> {
         let mut ancestor_count = 0;
         while let Some((partition, keys)) = orphans.list_missing_parents(&view.layout).pop_first() {
-            let log = self.read_log_length((partition, takes_branches))?;
+            let branch_count = orphans.requested_branch_count.saturating_add(1);
+            let log = self.describe_missing_log((partition, takes_branches), branch_count)?;
             // A branch or another pull may have brought some of the parents.
             let mut present_ids = BTreeSet::from_iter(keys.iter().map(|key| key.id));
             let filter = self.executor.filter_in_steps(self, keys, Self::lacks_version);
@@ -357,9 +372,16 @@ impl Replicator {
                     report_progress();
                     tokio::task::yield_now().await;
                 }
-                match self.fetch_changes(view, log, &keys, ancestor_count, source).await? {
+                match self
+                    .fetch_changes(view, (partition, log), &keys, ancestor_count, source)
+                    .await?
+                {
                     Ok(fetched) => records.extend(fetched.into_iter().rev()),
-                    Err(branch) => return Ok(Some(branch)),
+                    Err(branch) => {
+                        orphans.requested_branch_count =
+                            orphans.requested_branch_count.saturating_add(branch_count);
+                        return Ok(Some(branch));
+                    }
                 }
                 // A gap of any length takes a logarithmic number of round trips.
                 ancestor_count = (8 * ancestor_count + 8).min(ANCESTOR_COUNT_MAX);
@@ -367,6 +389,7 @@ impl Replicator {
             orphans.release_children(present_ids.into_iter());
             self.apply_or_defer_changes(orphans, records).await?;
         }
+        orphans.requested_branch_count = 0;
         Ok(None)
     }
 
@@ -407,11 +430,11 @@ impl Replicator {
         }
     }
 
-    /// Returns changes with some of `keys`, or else a branch beyond `log_length`.
+    /// Returns changes with some of `keys`, or else a branch of `missing_log`.
     async fn fetch_changes(
         self: &Arc<Self>,
         view: &Arc<View>,
-        (partition, log_length): (Partition, Option<u64>),
+        (partition, missing_log): (Partition, Option<MissingLog>),
         keys: &[VersionKey],
         ancestor_count: usize,
         source: Option<&Arc<Peer>>,
@@ -421,11 +444,10 @@ impl Replicator {
         let sources = source.cloned().into_iter().chain(replicas.filter(|peer| !peer.is_self));
         let fetch = |source: Arc<Peer>| {
             let version_ids = keys.iter().take(FETCH_ID_COUNT_MAX).map(|key| key.id).collect();
-            let log = log_length.map(|length| (partition, length));
             let call = self.rpc.call_peer(
                 view,
                 &source,
-                FetchChanges { version_ids, ancestor_count, log },
+                FetchChanges { version_ids, ancestor_count, missing_log },
             );
             call.map_ok(move |reply| match reply {
                 Fetched::Changes(records) => Ok(records),

@@ -26,7 +26,7 @@ const COPY_CONCURRENCY: usize = 64;
 /// commit, with these pauses, before it spends a WAN round trip.
 const COMMIT_DELAYS_MS: [u64; 3] = [2, 6, 16];
 
-/// Returns chosen entries from `start_index` on, at least one.
+/// Returns chosen entries from `start_index` on, at least one, up to the first branch.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct FetchLogEntries {
     partition: Partition,
@@ -42,7 +42,10 @@ impl Request for FetchLogEntries {
             return Err(Failure::Absent);
         }
         let entries = replicator.catalog.run_job(false, move |catalog| {
-            catalog.list_log_entries(self.partition, self.start_index, PAGE_BYTES)
+            let branch_head =
+                catalog.find_later_branch_head(self.partition, self.start_index, 1)?;
+            let end = branch_head.map_or(u64::MAX, |head| head.length);
+            catalog.list_log_range(self.partition, self.start_index..end, PAGE_BYTES)
         });
         Some(entries.await?).filter(|entries| !entries.is_empty()).ok_or(Failure::Absent)
     }

@@ -183,16 +183,18 @@ impl Catalog {
         Ok(table.by_address.iter().map(get_position).collect())
     }
 
-    /// Returns the shortest log of `partition` that exceeds `log_length` and ends with a branch.
-    pub fn find_next_branch_head(
+    /// Returns the log of `partition` up to the last of its first `branch_count` branches beyond
+    /// `log_length`.
+    pub fn find_later_branch_head(
         &self,
         partition: Partition,
         log_length: u64,
+        branch_count: usize,
     ) -> Result<Option<LogHead>> {
         let (_session, table) = (self.enter_session()?, self.tables.branches.read());
         let keys = (partition, log_length.saturating_add(1))..=(partition, u64::MAX);
-        let next = table.by_log_length.range(keys).map(|(_, branch)| branch).next();
-        Ok(next.filter(|branch| self.tables.is_indexed(branch)).map(|branch| branch.head))
+        let later = table.by_log_length.range(keys).map(|(_, branch)| branch).take(branch_count);
+        Ok(later.filter(|branch| self.tables.is_indexed(branch)).last().map(|branch| branch.head))
     }
 
     /// Returns the log of `partition` up to its last branch. The heads of files depend on that part.

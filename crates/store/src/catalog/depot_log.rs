@@ -3,6 +3,7 @@
 //! The effect depends only on the entries, so every replica derives the same numbers and locks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use deltastore_model::{ChangeId, LogEntry, LogHead, LogOperation, Partition};
 use serde::de::DeserializeOwned;
@@ -203,9 +204,19 @@ impl Catalog {
         start_index: u64,
         byte_budget: usize,
     ) -> Result<Vec<LogEntry>> {
+        self.list_log_range(partition, start_index..u64::MAX, byte_budget)
+    }
+
+    /// Like `list_log_entries`, for the entries with `indexes`.
+    pub fn list_log_range(
+        &self,
+        partition: Partition,
+        indexes: Range<u64>,
+        byte_budget: usize,
+    ) -> Result<Vec<LogEntry>> {
         let (_session, tables) = (self.enter_session()?, &self.tables);
         let [start, end] =
-            [start_index, u64::MAX].map(|index| keys::create_log_entry_key(partition, index));
+            [indexes.start, indexes.end].map(|index| keys::create_log_entry_key(partition, index));
         let (mut entries, mut byte_count) = (Vec::new(), 0);
         for (_, address) in tables.index.scan(&start, Some(&end), PAGE_LENGTH_MAX)? {
             let payload = tables.read_record(tables.decode_value(&address)?)?.payload;

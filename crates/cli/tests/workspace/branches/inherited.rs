@@ -115,3 +115,20 @@ fn a_branch_takes_a_message_also_if_it_is_copied() {
         );
     }
 }
+
+#[test]
+fn verify_rebuilds_inherited_contents_once_for_all_branches() {
+    const FILE_COUNT: u64 = 60;
+    const BRANCH_COUNT: u64 = 5;
+    let (_cluster, ann, _) = start_pair(&[("main/0", "0")]);
+    (1..FILE_COUNT).for_each(|index| ann.write_file(&format!("main/{index}"), index.to_string()));
+    ann.run_json(&["save", "-m", "add"], 0);
+    for index in 0..BRANCH_COUNT {
+        create_branch(&ann, "game/main", &format!("game/task/{index}"), 0);
+    }
+    let report = ann.run_json(&["verify", "task"], 0);
+    assert_eq!(report["version_count"], FILE_COUNT * BRANCH_COUNT);
+    // Each of two sites verifies every content, and up to 16 concurrent files of each later branch.
+    let expected = 2 * FILE_COUNT..=2 * (FILE_COUNT + 16 * (BRANCH_COUNT - 1));
+    assert!(expected.contains(&report["verified_count"].as_u64().unwrap()), "{report}");
+}
