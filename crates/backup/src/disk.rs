@@ -34,6 +34,10 @@ impl BackupDisk {
         }
     }
 
+    pub fn skips_unreadable_pages(&self) -> bool {
+        self.skips_unreadable_pages.load(Ordering::SeqCst)
+    }
+
     /// Runs `operation`, which may remove files, without skipping any page.
     pub fn run_with_strict_reads<T>(&self, operation: impl FnOnce() -> T) -> T {
         let previous = self.skips_unreadable_pages.swap(false, Ordering::SeqCst);

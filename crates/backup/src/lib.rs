@@ -16,6 +16,7 @@ mod manifest;
 mod purge;
 mod remote;
 mod restore;
+mod system_copy;
 
 pub use check::CheckReport;
 pub use create::CreateReport;

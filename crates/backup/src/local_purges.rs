@@ -15,8 +15,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::Backup;
 use crate::create::get_system_partition;
+use crate::manifest::Snapshot;
 
-/// Names the format of a file: a `PurgeScope`, and then a list of `ChangeRecord`, in postcard.
+/// Names the format of a file: a `PurgeScope`, a list of `ChangeRecord`, and since 0.4.1 the
+/// `random_id` of the cluster's layout, in postcard.
 const FILE_EXTENSION: &str = "v1";
 
 /// Selects the backups that a purge applies to.
@@ -24,7 +26,7 @@ const FILE_EXTENSION: &str = "v1";
 pub struct PurgeScope {
     /// A restore begins another history, which may have undone the purge.
     pub history_id: HistoryId,
-    /// The purged versions. A backup of another cluster has none of them.
+    /// The purged versions. Another cluster has the same ids only for imports and equal idempotency keys.
     pub version_ids: Vec<VersionId>,
 }
 
@@ -40,9 +42,10 @@ pub async fn store_local_purge(
     let body = Arc::new(postcard::to_stdvec(&request)?);
     let request_line = (Method::POST, "/v1/backup/changes");
     let records = client.call_binary(request_line, body, (directory, Vec::new)).await?;
+    let cluster_id = client.get_layout().await?.layout.random_id;
     fs::create_dir_all(directory)?;
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    let bytes = [postcard::to_stdvec(scope)?, records].concat();
+    let bytes = [postcard::to_stdvec(scope)?, records, postcard::to_stdvec(&cluster_id)?].concat();
     file.write_all(&bytes)?;
     file.as_file().sync_all()?;
     // The same request has the same `id` in every cluster and history.
@@ -54,13 +57,32 @@ pub async fn store_local_purge(
 }
 
 impl Backup {
-    /// Returns the records in the file `path`, if they purge a version of this backup.
-    fn read_local_purge(&self, path: &Path, history_id: HistoryId) -> Result<Vec<ChangeRecord>> {
+    /// Returns the records in the file `path`, if they purge a version of this backup, whose last run is
+    /// `snapshot` of the cluster `cluster_id`.
+    fn read_local_purge(
+        &self,
+        path: &Path,
+        snapshot: &Snapshot,
+        cluster_id: Option<u32>,
+    ) -> Result<Vec<ChangeRecord>> {
         let bytes = fs::read(path)?;
-        let (scope, records) = postcard::take_from_bytes::<PurgeScope>(&bytes)?;
-        for id in scope.version_ids.into_iter().filter(|_| scope.history_id == history_id) {
+        let ((scope, records), rest) =
+            postcard::take_from_bytes::<(PurgeScope, Vec<ChangeRecord>)>(&bytes)?;
+        let purging_id = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+        let applies = if scope.history_id == HistoryId::default() {
+            // A cluster that was never restored has no version of another one.
+            snapshot.history_id == scope.history_id
+                && cluster_id.zip(purging_id).is_none_or(|(own_id, id): (_, u32)| own_id == id)
+        } else {
+            // Only a backup after the purge can be of a history that has undone it.
+            let precedes = |record: &ChangeRecord| {
+                snapshot.time.as_microsecond() < record.stamp.time_us as i64
+            };
+            snapshot.history_id == scope.history_id || records.iter().all(precedes)
+        };
+        for id in scope.version_ids.into_iter().filter(|_| applies) {
             if self.catalog.get_version(id)?.is_some() {
-                return Ok(postcard::from_bytes(records)?);
+                return Ok(records);
             }
         }
         Ok(Vec::new())
@@ -73,15 +95,19 @@ impl Backup {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries.with_context(|| format!("cannot read directory={directory:?}"))?,
         };
-        let (history_id, mut versions) = (self.check_snapshot()?.0.history_id, Vec::new());
+        let (snapshot, mut versions) = (self.check_snapshot()?.0, Vec::new());
+        let cluster_id = self.read_system_copy()?.map(|copy| copy.cluster_id);
         for entry in entries {
             let path = entry?.path();
             if path.extension().is_none_or(|extension| extension != FILE_EXTENSION) {
                 continue;
             }
-            let records = self.read_local_purge(&path, history_id).with_context(|| {
-                format!("cannot read the purge in file={path:?}; remove it to restore without it")
-            })?;
+            let records =
+                self.read_local_purge(&path, &snapshot, cluster_id).with_context(|| {
+                    format!(
+                        "cannot read the purge in file={path:?}; remove it to restore without it"
+                    )
+                })?;
             for record in records {
                 if self.catalog.get_version(record.change.get_id().get_version_id(0))?.is_none() {
                     let applied = self.catalog.apply_change(&record)?;

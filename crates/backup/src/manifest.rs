@@ -86,13 +86,19 @@ pub(crate) fn write_manifest(disk: &dyn Disk, snapshot: Option<Snapshot>) -> Res
     let bytes =
         serde_json::to_vec(&Manifest { format_version: FORMAT_VERSION, snapshot, checksum })?;
     for name in MANIFEST_NAMES.into_iter().rev() {
-        let file = disk.open_file(NEW_MANIFEST_NAME)?;
-        file.set_length(0)?;
-        file.write_all_at(&bytes, 0)?;
-        file.sync()?;
-        drop(file);
-        disk.rename_file(NEW_MANIFEST_NAME, name)?;
+        replace_file(disk, name, &bytes)?;
     }
+    Ok(())
+}
+
+/// Gives the file `name` the content `bytes`, atomically and durably.
+pub(crate) fn replace_file(disk: &dyn Disk, name: &str, bytes: &[u8]) -> Result<()> {
+    let file = disk.open_file(NEW_MANIFEST_NAME)?;
+    file.set_length(0)?;
+    file.write_all_at(bytes, 0)?;
+    file.sync()?;
+    drop(file);
+    disk.rename_file(NEW_MANIFEST_NAME, name)?;
     Ok(disk.sync_directory()?)
 }
 

@@ -2,18 +2,19 @@
 //! log up to a branch precedes the changes that may depend on it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
 use deltastore_delta::{EncodeOptions, encode_snapshot};
 use deltastore_model::api::{
-    COMPLETE_PROGRESS, RestoreRequest, RestoreStatus, RestoreStep, RestoredContent, TAG_DIRECTORY,
+    COMPLETE_PROGRESS, RestoreRequest, RestoreStatus, RestoreStep, RestoredContent,
     VersionReference, parse_purge_path,
 };
 use deltastore_model::{
     ChangeId, ChangeRecord, ContentHash, LogEntry, LogHead, LogOperation, Name, Partition,
-    PathPrefix, RestoreId, StorageKey, Version,
+    RestoreId, StorageKey, Version,
 };
 use deltastore_store::StoreError;
 use deltastore_system::run_blocking;
@@ -54,6 +55,8 @@ pub struct RestoreReport {
     /// Whether an earlier call had finished the restore, so that this one changed nothing.
     pub was_finished: bool,
     pub has_lost_records: bool,
+    /// Whether a purge, an access edit, a revocation or a tag is among those.
+    pub has_lost_system_records: bool,
     /// The versions that were restored without their contents.
     pub damaged_versions: Vec<VersionReference>,
     /// The versions of undone purges whose contents the backup never had. They have none either.
@@ -70,7 +73,7 @@ struct SentLog {
 struct Restore<'a> {
     backup: &'a Arc<Backup>,
     remote: Remote<'a>,
-    /// The undone purges and the damaged tags.
+    /// The undone purges, and the damaged or refused tags.
     omitted_ids: BTreeSet<ChangeId>,
     snapshot: Snapshot,
     id: RestoreId,
@@ -253,13 +256,30 @@ impl Restore<'_> {
         Ok(head)
     }
 
-    /// Leaves out each tag whose manifest is damaged, because nothing could repair or purge it.
-    fn omit_damaged_tags(&mut self, damaged_ids: &BTreeSet<ContentId>) -> Result<()> {
-        for heads in self.backup.list_heads(PathPrefix::create_system_prefix(TAG_DIRECTORY)?)? {
-            if !self.find_damaged_versions(&heads, damaged_ids)?.is_empty() {
-                // With its other requests, so that a refused one does not come to own the name.
-                self.omitted_ids.extend(heads.iter().map(|head| head.change_id));
+    /// Leaves out each request for a tag whose manifest is damaged, because nothing could repair or purge
+    /// it, and each that could come to own a name that it was refused. `is_owner_known` tells that the
+    /// requests without a number have no unknown rival.
+    fn omit_damaged_tags(
+        &mut self,
+        damaged_ids: &BTreeSet<ContentId>,
+        is_owner_known: impl Fn(&[Version]) -> bool,
+    ) -> Result<()> {
+        for requests in self.backup.list_tag_requests()? {
+            let owner_id = self.backup.find_tag_owner(&requests)?;
+            let (mut candidates, mut omitted_ids) = (Vec::new(), Vec::new());
+            for request in requests.iter().filter(|r| !self.omitted_ids.contains(&r.change_id)) {
+                if owner_id.is_none_or(|id| id == request.change_id) {
+                    candidates.push(request.clone());
+                } else if !self.find_damaged_versions(from_ref(request), damaged_ids)?.is_empty() {
+                    omitted_ids.push(request.change_id);
+                }
             }
+            if !self.find_damaged_versions(&candidates, damaged_ids)?.is_empty()
+                || (owner_id.is_none() && !is_owner_known(&candidates))
+            {
+                omitted_ids.extend(requests.iter().map(|request| request.change_id));
+            }
+            self.omitted_ids.extend(omitted_ids);
         }
         Ok(())
     }
@@ -339,6 +359,14 @@ impl Backup {
             is_whole || options.allows_damage,
             "a record of the backup is damaged; {DAMAGE_REMEDY}, {DAMAGE_OPTION}"
         );
+        let copy = if is_whole { None } else { self.read_system_copy()? };
+        let copy = copy.filter(|copy| copy.time == stored.time);
+        let has_lost_system_records =
+            !is_whole && self.lacks_system_records(&stored, copy.as_ref())?;
+        ensure!(
+            !(has_lost_system_records && options.keeps_tokens),
+            "the backup has lost a record that may be a revocation or a denial; omit --keep-tokens"
+        );
         let purged_ids = self.select_purged_ids(&options.undone_purges)?;
         let undone_ids = self.resolve_purges(&options.undone_purges)?;
         let (remote, end) = (Remote { client, backup: self }, snapshot.position.sequence);
@@ -362,13 +390,16 @@ impl Backup {
             stores_progress: is_whole && absent_ids.is_empty(),
             was_finished: false,
         };
+        restore.omitted_ids.extend(copy.iter().flat_map(|copy| &copy.refused_ids));
         let keeps_tokens = options.keeps_tokens;
         let RestoreStatus { progress, is_finished: was_finished } =
             restore.run_step(RestoreStep::Begin { keeps_tokens }).await?;
         restore.was_finished = was_finished;
         let damaged_ids = restore.send_contents(progress, report).await?;
         restore.send_empty_contents(&(&absent_ids | &damaged_ids)).await?;
-        restore.omit_damaged_tags(&damaged_ids)?;
+        restore.omit_damaged_tags(&damaged_ids, |requests| {
+            is_whole || (requests.len() == 1 && !has_lost_system_records)
+        })?;
 
         let (mut version_count, mut damaged_versions) = (0, Vec::new());
         let mut uncopied_versions = Vec::new();
@@ -434,6 +465,7 @@ impl Backup {
             version_count,
             was_finished,
             has_lost_records,
+            has_lost_system_records,
             damaged_versions,
             uncopied_versions,
         })

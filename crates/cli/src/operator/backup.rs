@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use deltastore_backup::{Backup, CreateReport, LaterPurges, RestoreOptions};
 use deltastore_client::{Client, Purge};
-use deltastore_model::api::{ClusterReply, VersionDocument, VersionReference};
+use deltastore_model::api::{
+    AccessEdit, AccessRule, ClusterReply, Effect, Right, Subject, VersionDocument, VersionReference,
+};
 use deltastore_model::{ChangeId, Name};
 use serde_json::json;
 
@@ -186,6 +188,9 @@ async fn restore_backup(
     let (client, backup) =
         (context.create_client_without_forks()?, Backup::open(directory, options.allows_damage)?);
     let token = crate::login::load_client_options()?.token;
+    if options.allows_damage {
+        backup.recover_system_records()?;
+    }
     anyhow::ensure!(
         !deltastore_server::has_revocation(
             &backup.run_with_recovery(|| backup.list_system_paths())?,
@@ -204,6 +209,13 @@ async fn restore_backup(
     }
     let report = backup.restore_cluster(&client, &options, &create_reporter()).await?;
     wait_until_ready(&client).await;
+    if report.has_lost_system_records {
+        // Only the token of this command is valid yet.
+        let (effect, subject, right) = (Effect::Deny, Subject::Everyone, Right::Read);
+        let rule = AccessRule { effect, subject, right, path: String::new() };
+        let edited = client.edit_access(vec![AccessEdit::AddRule { rule, before: None }]).await;
+        edited.context("cannot deny access after the loss of rules; run the restore again")?;
+    }
     let is_intact = report.damaged_versions.is_empty()
         && report.uncopied_versions.is_empty()
         && !report.has_lost_records;
@@ -220,6 +232,9 @@ async fn restore_backup(
         };
         if report.has_lost_records {
             *text += "Damaged records and their descendants are missing. Their numbers and the later ones of their depots now give an error.\n";
+        }
+        if report.has_lost_system_records {
+            *text += "Purges, access rules, policies or tags are missing, so everyone but admins is denied everything. Repeat them, and then remove the last rule of `deltastore access list`.\n";
         }
         if !report.damaged_versions.is_empty() || !report.uncopied_versions.is_empty() {
             *text += "The listed versions have no content; purge them, so that repair stops seeking it.\n";

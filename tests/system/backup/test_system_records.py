@@ -1,0 +1,72 @@
+"""Purges, access rules and tags outlast a damaged record of a backup, and stay in their cluster."""
+
+import pytest
+
+from backup.test_backup import restore_in_place
+from backup.test_backup_damage import flip_bit
+from operations import create_user, open_dev, run_cli
+
+SECRET_PATH = "game/secret/plan"
+
+
+async def empty_cluster(cluster):
+    cluster.kill_nodes(cluster.nodes)
+    cluster.wipe_nodes(cluster.nodes)
+    cluster.restart_nodes(cluster.nodes)
+    await cluster.wait_until_ready()
+
+
+async def get_status(client, path):
+    return (await client.send_request("GET", f"/v1/files/{path}")).status
+
+
+@pytest.mark.parametrize("has_copy", [True, False])
+@pytest.mark.parametrize("marker", [b"early-group", b"purge-reason"])
+async def test_damaged_record_discloses_no_denied_or_purged_file(tmp_path, marker, has_copy):
+    backup = tmp_path / "backup"
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        for path in (SECRET_PATH, "game/leak", "game/public"):
+            await admin.save_file(path, path.encode())
+        await run_cli(admin, "group", "add", "early-group", "bob")
+        await run_cli(admin, "access", "deny", "user:ada", "game/secret")
+        await run_cli(admin, "backup", "create", backup)
+        elsewhere = {"DELTASTORE_CONFIG_DIR": str(tmp_path / "other-machine")}
+        await run_cli(admin, "purge", "game/leak", "-m", "purge-reason", "--yes", **elsewhere)
+        await run_cli(admin, "backup", "create", backup)
+        (log,) = backup.glob("catalog-*.log")
+        flip_bit(log, log.read_bytes().index(marker))
+        if not has_copy:
+            flip_bit(backup / "system-records.v1", 40)
+        await empty_cluster(cluster)
+        arguments = ("backup", "restore", backup, "--allow-damage")
+        if not has_copy:
+            refusal = await run_cli(admin, *arguments, "--keep-tokens", expected_status=1)
+            assert "--keep-tokens" in refusal["message"]
+        await run_cli(admin, *arguments, expected_status=1)
+        ada = await create_user(admin, read=["game/"])
+        statuses = [await get_status(ada, p) for p in (SECRET_PATH, "game/leak", "game/public")]
+        assert statuses == ([403, 410, 200] if has_copy else [403] * 3)
+
+
+async def test_purge_after_a_restore_applies_to_the_same_backup(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        version = await admin.save_file("game/leak", b"secret")
+        await run_cli(admin, "backup", "create", tmp_path)
+        await restore_in_place(cluster, tmp_path)
+        await run_cli(admin, "purge", "game/leak", "--version", version["id"], "--yes")
+        await restore_in_place(cluster, tmp_path)
+        assert await get_status(admin, "game/leak") == 410
+
+
+async def test_purge_in_another_cluster_does_not_apply(tmp_path):
+    async with open_dev() as production, open_dev() as rehearsal:
+        clients = [cluster.nodes[0].client for cluster in (production, rehearsal)]
+        headers = {"Idempotency-Key": "equal"}
+        replies = [await c.send_request("PUT", "/v1/files/game/a", b"1", headers) for c in clients]
+        assert len({reply.get_json(201)["id"] for reply in replies}) == 1
+        await run_cli(clients[0], "backup", "create", tmp_path)
+        await run_cli(clients[1], "purge", "game/a", "--yes")
+        await restore_in_place(production, tmp_path)
+        assert await get_status(clients[0], "game/a") == 200
