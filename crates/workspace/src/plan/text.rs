@@ -81,12 +81,26 @@ impl<'a> IndexedText<'a> {
     }
 }
 
+/// Returns `marked` with a line that no text has for each line of a conflict. Otherwise the edit of a
+/// further head could land in a section that the user then discards.
+fn mask_conflicts(marked: &[u8]) -> Vec<u8> {
+    let (mut masked, mut depth) = (Vec::with_capacity(marked.len()), 0_u32);
+    for line in split_lines(marked) {
+        depth += u32::from(line.trim_ascii_end() == FIRST_MARKER);
+        masked.extend(if depth > 0 { b"\0\n" } else { line });
+        depth = depth.saturating_sub(u32::from(line.trim_ascii_end() == LAST_MARKER));
+    }
+    masked
+}
+
 /// Applies the edit from `base` to `theirs` to `ours`. Different edits of the same or of adjacent lines
 /// conflict. Markers get the line ending of `ours`.
 pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
     let has_crlf = split_lines(ours).next().is_some_and(|line| line.ends_with(b"\r\n"));
     let line_ending: &[u8] = if has_crlf { b"\r\n" } else { b"\n" };
-    let mut hunks = [ours, theirs]
+    let masked =
+        (has_conflict_markers(ours) && !has_conflict_markers(base)).then(|| mask_conflicts(ours));
+    let mut hunks = [masked.as_deref().unwrap_or(ours), theirs]
         .map(|side| diff_lines(base, side, InexactRange::Replace).into_iter().peekable());
     let (base, sides) = (IndexedText::new(base), [ours, theirs].map(IndexedText::new));
     // `shifts` is the number of lines that each side has gained before the base's line `end`.
@@ -225,6 +239,15 @@ mod tests {
         assert_eq!(classify(65 << 20, b"\n>>>>>>> theirs\r\n"), ContentKind::MarkedText);
         assert_eq!(classify(64 << 10, b">>>>>>> theirs\n"), ContentKind::Text);
         assert_eq!(classify(1, b"\n>>>>>>> theirs\n\0"), ContentKind::Binary);
+    }
+
+    #[test]
+    fn a_further_edit_never_lands_inside_a_conflict() {
+        let base = b"1\n2\n3\n4\n5\n";
+        let marked = merge_texts(base, b"ours\n", b"theirs\n").bytes;
+        let merged = merge_texts(base, &marked, b"1\n2\nthird\n4\n5\n");
+        let expected = [base.to_vec(), marked, b"1\n2\nthird\n4\n5\n".to_vec()];
+        assert_eq!(split_marked_text(&merged.bytes), Some(expected));
     }
 
     #[test]
