@@ -61,6 +61,11 @@ impl ErrorCode {
         matches!(self.get_http_status(), 503 | 504)
     }
 
+    /// Returns whether a concurrent request of another user for the same thing would get it too.
+    pub fn is_shared(self) -> bool {
+        self.is_transient() && self != Self::Overloaded
+    }
+
     pub fn with_message(self, message: impl Into<String>) -> Error {
         Error { code: self, message: message.into() }
     }

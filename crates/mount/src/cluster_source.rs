@@ -12,8 +12,9 @@ use deltastore_client::{
 };
 use deltastore_model::api::RIGHTS_CHANGE_MESSAGE;
 use deltastore_model::{ErrorCode, FileMode, fold_path, has_conflict};
-use futures::FutureExt;
+use deltastore_system::Flights;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
@@ -30,7 +31,6 @@ pub struct ClusterSource {
     client: Client,
     prefix: String,
     position_check_time: Mutex<Instant>,
-    replacement_lock: tokio::sync::Mutex<()>,
 }
 
 pub struct MountedTree {
@@ -41,6 +41,9 @@ pub struct MountedTree {
     has_earlier_view: AtomicBool,
 }
 
+/// Gives its failure to all waiters at once.
+type SharedAttempt = Flights<(), Option<Result<()>>>;
+
 /// A tree under one state of the token's rights.
 struct TreeView {
     /// Its listings fail under other rights.
@@ -48,6 +51,9 @@ struct TreeView {
     tree: Tree,
     /// The same files as a shared number and overrides.
     rebased_tree: OnceCell<Tree>,
+    /// The attempts to fill `rebased_tree`, and to replace this view.
+    rebasing: SharedAttempt,
+    replacement: SharedAttempt,
     listing_count: AtomicUsize,
     lockable_files: LockableFiles,
 }
@@ -71,12 +77,7 @@ fn is_rights_change(error: &Error) -> bool {
 impl ClusterSource {
     /// `prefix` ends with `/`.
     pub fn new(client: Client, prefix: &str) -> Self {
-        Self {
-            client,
-            prefix: prefix.into(),
-            position_check_time: Mutex::new(Instant::now()),
-            replacement_lock: Default::default(),
-        }
+        Self { client, prefix: prefix.into(), position_check_time: Mutex::new(Instant::now()) }
     }
 
     /// Also returns the client that has pinned the rights of the tree.
@@ -94,14 +95,24 @@ impl ClusterSource {
                 self.prefix
             );
         }
-        let (rebased_tree, listing_count) = Default::default();
-        Ok(Arc::new(TreeView { client, tree, rebased_tree, listing_count, lockable_files }))
+        let (rebased_tree, rebasing, replacement, listing_count) = Default::default();
+        Ok(Arc::new(TreeView {
+            client,
+            tree,
+            rebased_tree,
+            rebasing,
+            replacement,
+            listing_count,
+            lockable_files,
+        }))
     }
 
     /// Replaces the `expired` view of `mounted` by one under the present rights.
     async fn replace_view(&self, mounted: &MountedTree, expired: &Arc<TreeView>) -> Result<()> {
-        let _guard = self.replacement_lock.lock().await;
-        if Arc::ptr_eq(expired, &mounted.view.lock()) {
+        let replace = async {
+            if !Arc::ptr_eq(expired, &mounted.view.lock()) {
+                return Ok(());
+            }
             let view = self.create_view(self.open_selected(&mounted.selector).await?).await?;
             self.check_position(&expired.tree).await?;
             tracing::warn!(
@@ -109,8 +120,9 @@ impl ClusterSource {
             );
             mounted.has_earlier_view.store(true, Ordering::Relaxed);
             *mounted.view.lock() = view;
-        }
-        Ok(())
+            Ok(())
+        };
+        expired.replacement.run_or_join((), replace, |_| true).await
     }
 
     async fn list_level(&self, view: &TreeView, path: &str, reads_ahead: bool) -> Result<Level> {
@@ -118,7 +130,9 @@ impl ClusterSource {
         let listing = if listing_count.fetch_add(1, Ordering::Relaxed) < UNSHARED_LISTING_COUNT {
             client.list_directory(tree, path).await
         } else {
-            let tree = rebased_tree.get_or_try_init(|| client.rebase_tree(tree)).await?;
+            let rebase = rebased_tree.get_or_try_init(|| client.rebase_tree(tree)).map_ok(drop);
+            view.rebasing.run_or_join((), rebase, |_| true).await?;
+            let tree = rebased_tree.get().expect("an attempt has succeeded");
             match reads_ahead {
                 true => client.list_subtree(tree, path).await,
                 false => client.list_directory(tree, path).await,

@@ -12,11 +12,11 @@ use deltastore_client::{Client, Result, VersionReference};
 use deltastore_model::api::{CHUNK_BYTES, get_chunk_range};
 use deltastore_model::{Content, ContentHash, ErrorCode, FilePath, VersionId};
 use deltastore_system::run_blocking;
+use deltastore_system::{Flights, Leader};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 
-use crate::flights::{Flights, Leader};
 use crate::metrics::Metrics;
 use crate::records::{Record, Records};
 use crate::site::{ByteWeighter, Caller};

@@ -3,7 +3,6 @@
 
 mod contents;
 mod dispatch;
-mod flights;
 mod maintenance;
 mod metrics;
 mod reads;

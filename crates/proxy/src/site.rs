@@ -10,12 +10,12 @@ use bytes::Bytes;
 use deltastore_client::{Client, Error, Result};
 use deltastore_model::api::{self, ReadEntry, ReadHeader, ReadRequest, ReadResult, header};
 use deltastore_model::{Content, ErrorCode, VersionId};
+use deltastore_system::Flights;
 use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, HeaderValue};
 use hyper::{HeaderMap, Method, Uri};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::flights::Flights;
 use crate::metrics::Metrics;
 
 const TOKEN_COUNT_MAX: usize = 16_384;
@@ -28,7 +28,7 @@ const REPLY_BYTES_MAX: usize = 1 << 30;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 
 type Key = [u8; blake3::OUT_LEN];
-/// The start of a token's last check, and its result.
+/// A token's last check: it answers the requests that arrived before this time, with this result.
 type LastCheck = tokio::sync::Mutex<Option<(Instant, Result<Caller>)>>;
 
 #[derive(Clone)]
@@ -59,13 +59,19 @@ fn compute_key<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> Key {
     hasher.finalize().into()
 }
 
+fn is_shared_failure(error: &Error) -> bool {
+    error.is_transient() && error.get_code().is_none_or(ErrorCode::is_shared)
+}
+
 pub struct Site {
     client: Client,
     metrics: Arc<Metrics>,
     checks: Cache<Key, Arc<LastCheck>>,
     lookups: Cache<Key, Content>,
-    lookup_flights: Flights<Key, Content>,
+    lookup_flights: Flights<Key, Result<Content>>,
     pages: Cache<Key, Bytes, ByteWeighter>,
+    /// Each page comes with whether it is of the scope of its key.
+    page_flights: Flights<Key, Option<Result<(Bytes, bool)>>>,
 }
 
 impl Site {
@@ -77,6 +83,7 @@ impl Site {
             lookups: Cache::new(LOOKUP_COUNT_MAX),
             lookup_flights: Flights::default(),
             pages: Cache::with_weighter(PAGE_COUNT_ESTIMATE, PAGE_CACHE_BYTES, ByteWeighter),
+            page_flights: Flights::default(),
         }
     }
 
@@ -91,8 +98,7 @@ impl Site {
         (head.method, head.uri, head.headers) = (method, uri, credentials.clone());
         head.headers.insert(header::READ_SCOPE, HeaderValue::from_static("1"));
         head.headers.insert(ACCEPT_ENCODING, HeaderValue::from_static("zstd"));
-        let reply = self.client.forward_repeatable(&head, body).await?;
-        let (headers, body) = reply.read_success(REPLY_BYTES_MAX).await?;
+        let (headers, body) = self.client.forward_read(&head, body, REPLY_BYTES_MAX).await?;
         if !headers.contains_key(CONTENT_ENCODING) {
             return Ok((headers, body));
         }
@@ -118,6 +124,7 @@ impl Site {
 
     /// Has the site check the token in `headers`. The requests of one token share a check only if it
     /// began after their arrival, so no revocation, rule or purge takes effect later than at the site.
+    /// A failure of the site is shared by all that have waited for it.
     pub async fn authorize_caller(&self, headers: &HeaderMap) -> Result<Caller> {
         let arrival_time = Instant::now();
         let is_credential =
@@ -128,9 +135,12 @@ impl Site {
         let slot = self.checks.get_or_insert_with(&key, || Result::Ok(Arc::default()))?;
         let mut last_check = slot.lock().await;
         match &*last_check {
-            Some((start_time, result)) if *start_time > arrival_time => result.clone(),
+            Some((time, result)) if *time > arrival_time => result.clone(),
             _ => {
-                last_check.insert((Instant::now(), self.fetch_caller(credentials).await)).1.clone()
+                let (start_time, result) = (Instant::now(), self.fetch_caller(credentials).await);
+                let has_failed = result.as_ref().is_err_and(Error::is_transient);
+                let time = if has_failed { Instant::now() } else { start_time };
+                last_check.insert((time, result)).1.clone()
             }
         }
     }
@@ -189,16 +199,22 @@ impl Site {
             }
         }
         let own_versions = Vec::from_iter(leaders.iter().map(|leader| versions[leader.0]));
-        let (own_results, is_in_scope) = self.fetch_lookups(caller, own_versions).await?;
+        let (own_results, is_in_scope) = match self.fetch_lookups(caller, own_versions).await {
+            Err(error) if is_shared_failure(&error) => {
+                leaders.into_iter().for_each(|leader| leader.2.publish_result(Err(error.clone())));
+                return Err(error);
+            }
+            result => result?,
+        };
         for ((index, key, leader), result) in leaders.into_iter().zip(own_results) {
             if is_in_scope && let Ok(content) = result {
                 self.lookups.insert(key, content);
-                leader.publish_result(content);
+                leader.publish_result(Ok(content));
             }
             results[index] = Some(result);
         }
         for (index, outcome) in followers {
-            results[index] = outcome.await.ok().map(Ok);
+            results[index] = outcome.await.ok().transpose()?.map(Ok);
         }
         // A refusal names its user, so it is never shared.
         let pending = versions.iter().zip(&results).filter(|(_, result)| result.is_none());
@@ -210,16 +226,23 @@ impl Site {
     /// Returns the page of a numbered tree that `uri` names.
     pub async fn get_page(&self, caller: &Caller, uri: &Uri) -> Result<Bytes> {
         let key = compute_key([caller.scope.as_bytes(), uri.query().unwrap_or("").as_bytes()]);
-        let guard = match self.pages.get_value_or_guard_async(&key).await {
-            Ok(page) => return Ok(page),
-            Err(guard) => guard,
+        let fetch = async {
+            if let Some(page) = self.pages.get(&key) {
+                return Ok((page, true));
+            }
+            self.metrics.fetched_pages.inc();
+            let request = (Method::GET, uri.clone());
+            let (headers, page) =
+                self.send_read(&caller.credentials, request, Bytes::new()).await?;
+            let is_in_scope = headers.get(header::READ_SCOPE) == Some(&caller.scope);
+            if is_in_scope {
+                self.pages.insert(key, page.clone());
+            }
+            Ok((page, is_in_scope))
         };
-        self.metrics.fetched_pages.inc();
-        let request = (Method::GET, uri.clone());
-        let (headers, page) = self.send_read(&caller.credentials, request, Bytes::new()).await?;
-        if headers.get(header::READ_SCOPE) == Some(&caller.scope) {
-            let _ = guard.insert(page.clone());
-        }
-        Ok(page)
+        let is_shared = |result: &Result<(Bytes, bool)>| {
+            result.as_ref().map_or_else(is_shared_failure, |page| page.1)
+        };
+        Ok(self.page_flights.run_or_join(key, fetch, is_shared).await?.0)
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use deltastore_model::{ChangeNumber, Result};
 use deltastore_store::TreeDigests;
 use deltastore_store::cache::{CachedValue, MemoryCache, create_cache};
+use deltastore_system::Flights;
 use prometheus_client::metrics::counter::Counter;
 use quick_cache::sync::Cache;
 use serde::Serialize;
@@ -29,6 +30,7 @@ impl CachedValue for CachedPage {
 
 pub struct PageCache {
     pages: MemoryCache<[u8; 32], CachedPage>,
+    builds: Flights<[u8; 32], Option<Result<(Bytes, bool)>>>,
     /// By depot and number, each with the time of its request.
     recent_digests: Cache<(String, ChangeNumber), (TreeDigests, Instant)>,
     pub build_count: Counter,
@@ -38,6 +40,7 @@ impl PageCache {
     pub fn new(capacity_bytes: usize) -> Self {
         Self {
             pages: create_cache(capacity_bytes, SHARD_BYTES_MIN),
+            builds: Flights::default(),
             recent_digests: Cache::new(RECENT_TREE_COUNT),
             build_count: Counter::default(),
         }
@@ -61,21 +64,30 @@ impl PageCache {
 
     /// Returns the page of `key`, which must include everything that `build_page` depends on. That also
     /// returns whether `key` was still current, and otherwise its page is not cached.
-    /// Concurrent requests for one key wait for a single `build_page`.
+    /// Concurrent requests for one key wait for a single `build_page`, and share a failure of the site.
     pub async fn get_or_build(
         &self,
         key: &impl Serialize,
         build_page: impl Future<Output = Result<(Vec<u8>, bool)>>,
     ) -> Result<Bytes> {
         let key = blake3::hash(&postcard::to_stdvec(key).expect("a page key is serializable"));
+        let key = *key.as_bytes();
         let build = async {
-            let (page, is_current) = build_page.await.map_err(Err)?;
+            if let Some(page) = self.pages.get(&key) {
+                return Ok((page.0, true));
+            }
+            let (page, is_current) = build_page.await?;
             self.build_count.inc();
             let page = Bytes::from(page.into_boxed_slice());
-            if is_current { Ok(CachedPage(page)) } else { Err(Ok(page)) }
+            if is_current {
+                self.pages.insert(key, CachedPage(page.clone()));
+            }
+            Ok((page, is_current))
         };
-        let cached = self.pages.get_or_insert_async(key.as_bytes(), build).await;
-        cached.map_or_else(|uncached| uncached, |page| Ok(page.0))
+        let is_shared = |result: &Result<(Bytes, bool)>| {
+            result.as_ref().map_or_else(|error| error.code.is_shared(), |page| page.1)
+        };
+        Ok(self.builds.run_or_join(key, build, is_shared).await?.0)
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -105,6 +117,18 @@ mod tests {
         let requests = (0..10).map(|_| cache.get_or_build(&1, build_page()));
         assert_eq!(futures::future::try_join_all(requests).await.unwrap(), vec![vec![7]; 10]);
         assert_eq!(build_count.into_inner(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_requests_fail_together() {
+        let (cache, start_time) = (PageCache::new(1 << 20), Instant::now());
+        let build_page = async || {
+            tokio::time::sleep(Duration::from_secs(8)).await;
+            Err(ErrorCode::Unavailable.with_message("no replica"))
+        };
+        let requests = (0..10).map(|_| cache.get_or_build(&1, build_page()));
+        assert!(futures::future::join_all(requests).await.iter().all(Result::is_err));
+        assert_eq!(start_time.elapsed(), Duration::from_secs(8));
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,7 +4,6 @@ import asyncio
 import time
 from dataclasses import replace
 
-import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
@@ -17,7 +16,6 @@ FIRST_ERROR_S = 2.1
 NODE_TIMEOUT_S = 8
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the attempts share no deadline")
 async def test_proxy_reports_a_timeout_of_its_site_in_time(tmp_path):
     async with open_dev() as cluster:
         admin, is_repeated = cluster.nodes[0].client, asyncio.Event()
@@ -47,3 +45,30 @@ async def test_proxy_reports_a_timeout_of_its_site_in_time(tmp_path):
     reply.check_error(503, "unavailable")
     if duration_s > ERROR_TIMEOUT_S:
         raise TimeoutError(f"the error took duration_s={duration_s:.1f}")
+
+
+async def test_concurrent_requests_for_a_failing_page_share_one_attempt(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+
+        async def serve_request(request):
+            if request.path == "/v1/tree/pages":
+                await asyncio.sleep(1.5)
+                return web.json_response({"error": "unavailable", "message": "late"}, status=503)
+            headers = {"Deltastore-Read-Scope": "1"}
+            reply = await admin.send_request("GET", request.path_qs, None, headers)
+            scope = {name: reply.headers[name] for name in headers if name in reply.headers}
+            return web.Response(status=reply.status, body=reply.body, headers=scope)
+
+        async def request_page(client):
+            reply = await client.send_once(
+                "GET", "/v1/tree/pages?prefix=game/&number=1", timeout_s=90
+            )
+            reply.check_error(503, "unavailable")
+            assert b"late" in reply.body
+
+        async with RawTestServer(serve_request) as server:
+            upstream = replace(admin, url=f"http://127.0.0.1:{server.port}")
+            async with open_proxy(upstream, tmp_path, DELTASTORE_DISCOVER_NODES="false") as proxy:
+                await asyncio.gather(*(request_page(proxy.client) for _ in range(12)))
+                assert await proxy.read_counter("fetched_pages") <= 2

@@ -7,13 +7,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use deltastore_model::ErrorCode;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
 
 use super::{Body, RequestBody, Response, Transport};
 use crate::endpoint::Endpoint;
@@ -24,6 +26,10 @@ use crate::{Client, Error, Result};
 
 /// The caller has retries of its own, and expects an error within 10 seconds.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A later 503 reports a timeout of the site, for which a second one leaves no time.
+const EARLY_REFUSAL_TIME_MAX: Duration = Duration::from_secs(1);
+/// After such a 503, the other attempts end this long after the first began.
+const ERROR_TIMEOUT: Duration = Duration::from_secs(9);
 /// A request that cannot be repeated ends when its node leaves the probes unanswered for this long.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -95,16 +101,51 @@ impl Client {
     /// Sends a request that is safe to repeat, with no header but those of `head`, until a node
     /// replies with another status than 503.
     pub async fn forward_repeatable(&self, head: &Parts, body: Bytes) -> Result<ForwardedReply> {
+        self.run_forwarded(head, body, |reply| future::ready(Ok(reply))).await
+    }
+
+    /// Like `forward_repeatable` with `read_success`. It also leaves a node that stops within the body.
+    pub async fn forward_read(
+        &self,
+        head: &Parts,
+        body: Bytes,
+        bytes_max: usize,
+    ) -> Result<(HeaderMap, Bytes)> {
+        self.run_forwarded(head, body, |reply| reply.read_success(bytes_max)).await
+    }
+
+    async fn run_forwarded<T, F: Future<Output = Result<T>>>(
+        &self,
+        head: &Parts,
+        body: Bytes,
+        read_reply: impl Fn(ForwardedReply) -> F,
+    ) -> Result<T> {
         let (policy, body) = (Policy::for_transfer(body.len() as u64), &RequestBody::from(body));
+        let (start_time, (sender, mut receiver)) = (Instant::now(), watch::channel(None));
+        let (sender, read_reply) = (&sender, &read_reply);
         let attempt = |endpoint| async move {
             let reply = self.transport.forward_message(&endpoint, head, body.open()).await?;
-            match reply.get_status() {
-                StatusCode::SERVICE_UNAVAILABLE => Err(reply.response.read_error().await),
-                _ => Ok(reply),
+            if reply.get_status() != StatusCode::SERVICE_UNAVAILABLE {
+                return read_reply(reply).await;
             }
+            let error = reply.response.read_error().await;
+            if start_time.elapsed() > EARLY_REFUSAL_TIME_MAX {
+                // The caller's retry starts at another node.
+                endpoint.record_failure();
+                sender.send_replace(Some(error.clone()));
+            }
+            Err(error)
+        };
+        let late_refusal = async {
+            tokio::time::sleep_until(start_time + ERROR_TIMEOUT).await;
+            receiver.wait_for(Option::is_some).await.ok()?.clone()
         };
         let endpoints = self.get_known_topology().rank_endpoints(Route::Any);
-        Failover::new(&self.transport, endpoints, policy, RETRY_TIMEOUT).run(attempt).await
+        tokio::select! {
+            biased;
+            result = Failover::new(&self.transport, endpoints, policy, RETRY_TIMEOUT).run(attempt) => result,
+            Some(error) = late_refusal => Err(error),
+        }
     }
 
     /// Like `forward_repeatable`, but only the first node that accepts a connection gets the request.

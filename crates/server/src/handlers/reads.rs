@@ -8,6 +8,7 @@ use deltastore_model::api::*;
 use deltastore_model::{Content, ContentHash, Error, ErrorCode, Result, Version, VersionId};
 use deltastore_scheduler::JobContext;
 use deltastore_store::DeltaKinds;
+use deltastore_system::Flights;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::StatusCode;
@@ -31,11 +32,19 @@ const VERDICT_COUNT_MAX: usize = 16_384;
 
 /// Whether the log of a version's file has these contents. Otherwise every chunk that a restricted
 /// token reads would ask the catalog's replicas for that log.
-pub struct ChainVerdicts(quick_cache::sync::Cache<(VersionId, Vec<ContentHash>), bool>);
+pub struct ChainVerdicts {
+    verdicts: quick_cache::sync::Cache<ChainKey, bool>,
+    searches: Flights<ChainKey, Option<bool>>,
+}
+
+type ChainKey = (VersionId, Vec<ContentHash>);
 
 impl Default for ChainVerdicts {
     fn default() -> Self {
-        Self(quick_cache::sync::Cache::new(VERDICT_COUNT_MAX))
+        Self {
+            verdicts: quick_cache::sync::Cache::new(VERDICT_COUNT_MAX),
+            searches: Flights::default(),
+        }
     }
 }
 
@@ -110,7 +119,14 @@ impl Reader {
             )
         };
         let key = (version.id, chunk.ancestors.clone());
-        self.service.chain_verdicts.0.get_or_insert_async(&key, search).await.unwrap_or(false)
+        let ChainVerdicts { verdicts, searches } = &self.service.chain_verdicts;
+        if let Some(verdict) = verdicts.get(&key) {
+            return verdict;
+        }
+        let search = async {
+            search.await.inspect(|&verdict| verdicts.insert(key.clone(), verdict)).unwrap_or(false)
+        };
+        searches.run_or_join(key.clone(), search, |_| true).await
     }
 
     async fn read_payload(&self, job: &ReadJob) -> Result<(ReadResult, Vec<Bytes>)> {

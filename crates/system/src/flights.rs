@@ -1,4 +1,5 @@
-//! Joins concurrent work on equal keys. Unlike a cache's guard, it lets one caller lead many keys.
+//! Joins concurrent work on equal keys. Unlike a cache's guard, it lets one caller lead many keys, and
+//! waiters do not fail one after another.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -44,10 +45,10 @@ impl<K: Hash + Eq, V> Leader<K, V> {
     }
 }
 
-impl<K: Hash + Eq + Copy, V: Clone> Flights<K, V> {
+impl<K: Hash + Eq + Clone, V: Clone> Flights<K, V> {
     /// Returns the outcome of `key`, and a leader if no work on it is in progress.
     pub fn join_flight(&self, key: K) -> (Outcome<V>, Option<Leader<K, V>>) {
-        match self.0.lock().entry(key) {
+        match self.0.lock().entry(key.clone()) {
             Entry::Occupied(entry) => (entry.get().clone(), None),
             Entry::Vacant(entry) => {
                 let (sender, receiver) = oneshot::channel();
@@ -58,9 +59,55 @@ impl<K: Hash + Eq + Copy, V: Clone> Flights<K, V> {
     }
 }
 
+impl<K: Hash + Eq + Clone, V: Clone> Flights<K, Option<V>> {
+    /// Returns the result of `work`, or of the work of `key` that is in progress if `is_shared` accepts
+    /// that. After any other result, all waiters run their own `work` at once.
+    pub async fn run_or_join(
+        &self,
+        key: K,
+        work: impl Future<Output = V>,
+        is_shared: impl Fn(&V) -> bool,
+    ) -> V {
+        loop {
+            let (outcome, leader) = self.join_flight(key.clone());
+            if let Some(leader) = leader {
+                let result = work.await;
+                leader.publish_result(is_shared(&result).then(|| result.clone()));
+                return result;
+            }
+            match outcome.await {
+                Ok(Some(result)) => return result,
+                Ok(None) => return work.await,
+                // The leader was cancelled.
+                Err(_) => {}
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn waiters_get_a_shared_result_and_otherwise_run_at_once() {
+        for (is_shared, expected_count) in [(true, 1), (false, 3)] {
+            let (flights, start_count) = (Flights::default(), std::cell::Cell::new(0));
+            let (sender, receiver) = oneshot::channel::<()>();
+            let receiver = receiver.shared();
+            let work = async |index: usize| {
+                start_count.set(start_count.get() + 1);
+                // Only the leader's work ever ends.
+                if index == 0 { _ = receiver.clone().await } else { std::future::pending().await }
+            };
+            let calls = (0..3).map(|index| flights.run_or_join(1, work(index), |()| is_shared));
+            let mut calls = futures::future::join_all(calls);
+            assert!((&mut calls).now_or_never().is_none() && start_count.get() == 1);
+            drop(sender);
+            assert_eq!((&mut calls).now_or_never().is_some(), is_shared);
+            assert_eq!(start_count.get(), expected_count);
+        }
+    }
 
     #[test]
     fn a_key_has_one_leader_until_that_publishes_or_is_dropped() {

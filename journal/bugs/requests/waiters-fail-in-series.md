@@ -1,0 +1,8 @@
+# Waiters for shared work failed one after another, or waited for a paused node
+
+- **Found by** models, by reading the code. 23 requests for one unreadable tag took 25 s, twelve for one page of a proxy 79 s, and 56 programs on a mount 90 s. A proxy's lookup waited as long as a node was paused within its reply. A proxy's error took 15 s or more.
+- **Cause.** A cache's guard and `OnceCell` share a success, but after a failure run the next waiter's attempt. The proxy read a reply's body outside `Failover`, and began its retry timeout at the first failure.
+- **Fix.** `Flights::run_or_join` shares a result, also a failure of the site. After one caller's own refusal, all others run at once. It serves a node's pages, tags and chain verdicts, the proxy's pages and the mount's rebased tree; the proxy's lookups and token checks share such failures too.
+  The proxy reads the body inside the attempt. After a 503 that took over a second, it ends the request 9 s after its start.
+- **Open.** `SharedRuns` and the content cache's guards still retry in series, within their callers' deadlines. Nothing bounds a node's request as a whole, or cancels an abandoned read.
+- **Tests.** `flights.rs`, `concurrent_requests_fail_together` in `page_cache.rs`, `tests/system/farms/test_proxy_timeouts.py`, and the scenarios `farms/proxy_read_waits_for_paused_node` and `farms/mount_errors_wait_for_each_other`.
