@@ -1,5 +1,6 @@
 """Unsaved work that a sync must keep while the state or the rights are incomplete."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -13,6 +14,8 @@ async def test_a_rebuilt_state_keeps_an_edit_back_to_an_earlier_content(tmp_path
         ann = await join_project(cluster.nodes[0], tmp_path, "ann")
         for content in (b"off\n", b"on\n"):
             await ann.save_files({"settings": content})
+        # The time of a file lags by up to one tick of the kernel's clock.
+        await asyncio.sleep(0.05)
         ann.write_files({"settings": b"off\n"})
         shutil.rmtree(ann.root / ".deltastore")
         await ann.run_command("init", "game")
