@@ -69,7 +69,12 @@ pub fn record_replacements(
         }
         if moved.is_none_or(|old| content != get_content(get_local_value(&old.local))) {
             if let Some(base) = old.file.base.filter(|_| old.local.is_some()) {
-                record.add_version(&old.file.path, base);
+                // An interrupted `switch` may have written a version of another branch.
+                let foreign = record.written_version.as_ref().filter(|version| {
+                    version.id == base.id && workspace.prefix.find_key(&version.path).is_none()
+                });
+                let path = foreign.map(|version| format!("/{}", version.path));
+                record.add_version(path.as_ref().unwrap_or(&old.file.path), base);
             }
             record.written_content = content;
             record.written_version = write.find_version(&workspace.prefix)?;
