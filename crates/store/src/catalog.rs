@@ -38,7 +38,9 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use deltastore_model::{ChangeId, ChangeRecord, Layout, Partition, Stamp, Version, VersionId};
+use deltastore_model::{
+    ChangeId, ChangeRecord, Layout, LogDirectives, Partition, Stamp, Version, VersionId,
+};
 use deltastore_runtime::Disk;
 use parking_lot::{MappedRwLockReadGuard, Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use serde::{Deserialize, Serialize};
@@ -396,6 +398,25 @@ impl Catalog {
             .tables
             .find_version(id.get_version_id(0), |version| self.tables.get_stamp(&version))?;
         Ok(lookup.into_option())
+    }
+
+    /// Returns the directives of the change `id`. It reads only the entries that they name.
+    pub fn get_directives(&self, id: ChangeId) -> Result<Option<LogDirectives>> {
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let lookup =
+            tables.find_version(id.get_version_id(0), |StoredVersion { header, .. }| {
+                Ok((header.list_predecessors(), tables.require(header.list_releases())?))
+            })?;
+        let Some((predecessors, indexes)) = lookup.into_option() else { return Ok(None) };
+        let mut releases = Vec::new();
+        for (index, grant) in indexes {
+            let version_id = id.get_version_id(index);
+            let lookup = tables.find_version(version_id, |version| {
+                tables.build_version(version_id, &version, None)
+            })?;
+            releases.push((tables.require(lookup.into_option())?.entry.path, grant));
+        }
+        Ok(Some(LogDirectives { predecessors, releases }))
     }
 
     /// Returns a position that covers everything applied so far. During a recovery it is the

@@ -429,7 +429,8 @@ impl Replicator {
         if !keys.is_empty() {
             self.catalog.access_store(|catalog| catalog.check_reserve())?;
         }
-        self.apply_or_defer_changes(orphans, self.take_staged_records(&mut keys).await).await?;
+        let records = self.take_staged_records(view, &mut keys, peer).await;
+        self.apply_or_defer_changes(orphans, records).await?;
         let start_request = |keys: Vec<ChangeKey>| {
             let version_ids = keys.iter().map(|key| key.id.get_version_id(0)).collect();
             let request = FetchChanges::new(version_ids);

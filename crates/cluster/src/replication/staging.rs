@@ -2,7 +2,8 @@
 //! the replicas. Commits and pulls then name the change by its id, which is the digest of its records.
 //!
 //! A staged change is not stored, so nothing reads, numbers or counts it. Staging is only an
-//! optimization: a replica that lacks the records fetches them when it needs them.
+//! optimization: a replica that lacks the records fetches them when it needs them. The attempt that
+//! staged them may have been refused, so the stamp and the directives always come from elsewhere.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -11,7 +12,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use deltastore_model::{Change, ChangeId, ChangeRecord, Name, Partition, Stamp};
+use deltastore_model::{Change, ChangeId, ChangeRecord, LogDirectives, Name, Partition, Stamp};
 use deltastore_runtime::progress::ProgressLock;
 use deltastore_runtime::watch;
 use deltastore_store::{Applied, Catalog, ChangeKey, PreparedChange};
@@ -101,12 +102,27 @@ pub(crate) struct StagedReference {
     source: Name,
 }
 
-/// A record in a message. The directives of a staged one are those of the first attempt that arrived,
-/// as they are in the catalog.
+/// The fields of a record that are outside its id, and so can differ between attempts.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct AttemptFields {
+    stamp: Stamp,
+    directives: LogDirectives,
+}
+
+impl AttemptFields {
+    fn into_record(self, mut change: Arc<Change>) -> Outcome<ChangeRecord> {
+        if *change.get_directives() != self.directives {
+            change = Change::clone(&change).with_directives(self.directives)?.into();
+        }
+        Ok(ChangeRecord { change, stamp: self.stamp })
+    }
+}
+
+/// A record in a message.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum RecordReference {
     Inline(ChangeRecord),
-    Staged(StagedReference, Stamp),
+    Staged(StagedReference, AttemptFields),
 }
 
 impl RecordReference {
@@ -151,16 +167,22 @@ impl Request for FetchStaged {
     }
 }
 
-/// Returns the stamp of a stored change, which is all that a replica with its staged records lacks.
+/// Returns the stamp and the directives of a stored change, which are all that a replica with its
+/// staged records lacks.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetStamp(ChangeId);
 
 impl Request for GetStamp {
     type Handler = Replicator;
-    type Reply = Stamp;
+    type Reply = AttemptFields;
 
-    async fn serve(self, replicator: &Arc<Replicator>, _: &Arc<View>) -> Outcome<Stamp> {
-        replicator.catalog.access_store(|catalog| catalog.get_stamp(self.0))?.ok_or(Failure::Absent)
+    async fn serve(self, replicator: &Arc<Replicator>, _: &Arc<View>) -> Outcome<AttemptFields> {
+        let read = move |catalog: &Catalog| {
+            Ok(catalog.get_stamp(self.0)?.zip(catalog.get_directives(self.0)?))
+        };
+        let (stamp, directives) =
+            replicator.catalog.run_job(false, read).await?.ok_or(Failure::Absent)?;
+        Ok(AttemptFields { stamp, directives })
     }
 }
 
@@ -235,7 +257,9 @@ impl Replicator {
         if !self.staged_changes.is_large(&record.change) {
             return RecordReference::Inline(record.clone());
         }
-        RecordReference::Staged(self.create_reference(view, &record.change), record.stamp.clone())
+        let (stamp, directives) = (record.stamp.clone(), record.change.get_directives().clone());
+        let reference = self.create_reference(view, &record.change);
+        RecordReference::Staged(reference, AttemptFields { stamp, directives })
     }
 
     /// Returns the records of `reference` from this replica's catalog, its source, or any replica.
@@ -295,13 +319,13 @@ impl Replicator {
         view: &Arc<View>,
         reference: RecordReference,
     ) -> Outcome<ChangeRecord> {
-        let (reference, stamp) = match reference {
+        let (reference, fields) = match reference {
             RecordReference::Inline(record) => return Ok(record),
-            RecordReference::Staged(reference, stamp) => (reference, stamp),
+            RecordReference::Staged(reference, fields) => (reference, fields),
         };
         let staged = self.staged_changes.get_or_insert(reference.id);
         let change = Box::pin(self.obtain_staged(view, &staged, &reference)).await?;
-        Ok(ChangeRecord { change, stamp })
+        fields.into_record(change)
     }
 
     /// Applies `record` with its staged plan, on a thread that may block.
@@ -316,12 +340,28 @@ impl Replicator {
         Ok(applied)
     }
 
-    /// Removes those of `keys`, which a peer has stored, that are staged here, and returns their records.
-    pub(super) async fn take_staged_records(&self, keys: &mut Vec<ChangeKey>) -> Vec<ChangeRecord> {
+    /// Returns the record that `source` has stored for the change `id`, if that is staged here.
+    async fn complete_staged_record(
+        &self,
+        view: &Arc<View>,
+        id: ChangeId,
+        source: &Arc<Peer>,
+    ) -> Option<ChangeRecord> {
+        let change = self.staged_changes.wait_for_change(id).await?;
+        let fields = self.rpc.call_unless_silent(view, source, GetStamp(id)).await.ok()?;
+        fields.into_record(change).ok()
+    }
+
+    /// Removes those of `keys`, which `source` has stored, that are staged here, and returns their records.
+    pub(super) async fn take_staged_records(
+        &self,
+        view: &Arc<View>,
+        keys: &mut Vec<ChangeKey>,
+        source: &Arc<Peer>,
+    ) -> Vec<ChangeRecord> {
         let mut records = Vec::new();
         for key in keys.iter() {
-            let change = self.staged_changes.wait_for_change(key.id).await;
-            records.extend(change.map(|change| ChangeRecord { change, stamp: key.stamp.clone() }));
+            records.extend(self.complete_staged_record(view, key.id, source).await);
         }
         keys.retain(|key| records.iter().all(|record| record.change.get_id() != key.id));
         records
@@ -337,10 +377,8 @@ impl Replicator {
     ) -> Outcome<Vec<ChangeId>> {
         let mut remaining_ids = Vec::new();
         for id in ids {
-            if let Some(change) = self.staged_changes.wait_for_change(id).await
-                && let Ok(stamp) = self.rpc.call_unless_silent(view, source, GetStamp(id)).await
-            {
-                let apply = move |this: &Self| this.apply_change(&ChangeRecord { change, stamp });
+            if let Some(record) = self.complete_staged_record(view, id, source).await {
+                let apply = move |this: &Self| this.apply_change(&record);
                 if let Applied::Stored(_) = self.executor.run_job(self, false, apply).await? {
                     continue;
                 }

@@ -14,6 +14,7 @@ mod locks;
 mod losses;
 mod placement;
 mod rebuild;
+mod staging;
 mod stored_chunks;
 mod streaming;
 mod version_cache;

@@ -362,13 +362,19 @@ impl<'a> StoredHeader<'a> {
         !self.release_bytes.is_empty()
     }
 
-    /// `entries` are those of the change.
-    pub fn to_directives(&self, entries: &[Entry]) -> Option<LogDirectives> {
+    /// Returns the index of the entry, and the grant, of each release.
+    pub fn list_releases(&self) -> Option<Vec<(usize, LockRequestId)>> {
         let (mut reader, mut releases) = (Reader::new(self.release_bytes), Vec::new());
         while !reader.is_empty() {
-            let path = entries.get(reader.read_length()?)?.path.clone();
-            releases.push((path, LockRequestId(reader.read_array()?)));
+            releases.push((reader.read_length()?, LockRequestId(reader.read_array()?)));
         }
+        Some(releases)
+    }
+
+    /// `entries` are those of the change.
+    pub fn to_directives(&self, entries: &[Entry]) -> Option<LogDirectives> {
+        let add_path = |(index, grant): (usize, _)| Some((entries.get(index)?.path.clone(), grant));
+        let releases = self.list_releases()?.into_iter().map(add_path).collect::<Option<_>>()?;
         Some(LogDirectives { predecessors: self.list_predecessors(), releases })
     }
 
