@@ -12,6 +12,7 @@ mod listing;
 mod log_export;
 mod lookup;
 mod omitted_heads;
+mod quorum_choice;
 mod recent_differences;
 mod remote_pull;
 mod snapshot;

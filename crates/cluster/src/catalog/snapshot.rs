@@ -1,20 +1,29 @@
 //! Pinning, for whole partitions, a replica state that includes every acknowledged save.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::{ChangeId, Name, NumberQuery, NumberedChange, Partition, PathPrefix, Site};
 use deltastore_store::{Catalog, LogPosition, Summary};
 use futures::future::{TryFutureExt, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::cursor::{FeedStart, Pin};
 use super::deferred_repair::DeferredRepair;
+use super::quorum_choice::QuorumChoice;
 use super::state::CatalogReader;
 use crate::api::LastNumbers;
 use crate::recovery_stage::RecoveryStage;
 use crate::replication::ALL_TIMES_US;
 use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request, View};
+
+/// How long a third replica is awaited, if it may spare the repair of one that lags.
+const THIRD_REPLY_GRACE: Duration = Duration::from_millis(300);
+/// The time after which a repair is raced against a quorum of the replicas with the most changes.
+const REPAIR_HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetSnapshot {
@@ -48,6 +57,8 @@ pub(crate) struct Snapshot {
     /// The ready partitions, with their summaries at `position` unless they were changing or
     /// need a repair.
     pub(super) summaries: BTreeMap<Partition, Option<StateSummary>>,
+    /// Of the ready partitions that are not empty, also while they are changing.
+    pub(super) change_counts: BTreeMap<Partition, u64>,
     pub(super) recovery_stage: RecoveryStage,
     deferred_repairs: Vec<DeferredRepair>,
     /// The last changes up to `position`, if there is only one ready partition.
@@ -87,7 +98,9 @@ impl Request for GetSnapshot {
             (partition, is_valid.then(|| summary.copied().unwrap_or_default()))
         };
         let summaries = partitions.into_iter().map(summarize).collect();
+        let change_counts = after.iter().map(|(&index, state)| (index, state.0.count)).collect();
         Ok(Snapshot {
+            change_counts,
             position,
             summaries,
             recovery_stage,
@@ -149,23 +162,6 @@ impl Request for RepairFrom {
 
 /// The replica that was not repaired, and why.
 type RepairFailure = (Name, Failure);
-
-/// Returns the indexes of the first `replies` that are a ready quorum of `partition`.
-fn select_quorum(
-    site: &Site,
-    partition: Partition,
-    replies: &Replies<Snapshot>,
-) -> Option<Vec<usize>> {
-    let mut candidates =
-        (0..replies.len()).filter(|&index| replies[index].1.summaries.contains_key(&partition));
-    let mut indexes: Vec<usize> = Vec::new();
-    while !site
-        .has_quorum(partition, |name| indexes.iter().any(|&index| replies[index].0.name == *name))
-    {
-        indexes.push(candidates.next()?);
-    }
-    Some(indexes)
-}
 
 impl CatalogReader {
     /// Returns the summaries of those of `partitions` that are not empty.
@@ -256,7 +252,7 @@ impl CatalogReader {
         let mut groups = view.group_by_replica([site], partitions);
         let mut first_failure = None;
         loop {
-            match self.pin_among_replicas(view, (site, partitions), &groups, feed).await {
+            match self.pin_with_hedge(view, (site, partitions), &groups, feed).await {
                 Ok(Some(pins)) => return Ok(pins),
                 Ok(None) => break,
                 Err((_, failure)) if failure.is_final() => return Err(failure),
@@ -349,6 +345,26 @@ impl CatalogReader {
         None
     }
 
+    /// Like `pin_among_replicas`. A few changes can be large, or a disk slow, so only the duration of
+    /// a repair shows that a replica lags too far.
+    async fn pin_with_hedge(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        target: (&Site, &[Partition]),
+        groups: &BTreeMap<Name, Vec<Partition>>,
+        feed: Option<FeedScope<'_>>,
+    ) -> Result<Option<BTreeMap<Partition, Pin>>, RepairFailure> {
+        let hedge = pin!(async {
+            sleep(REPAIR_HEDGE_DELAY).await;
+            Box::pin(self.pin_among_replicas(view, target, groups, feed, true)).await
+        });
+        tokio::select! {
+            biased;
+            outcome = self.pin_among_replicas(view, target, groups, feed, false) => outcome,
+            Ok(Some(pins)) = hedge => Ok(Some(pins)),
+        }
+    }
+
     /// Returns `None` if the replicas in `groups` are no ready quorum.
     async fn pin_among_replicas(
         self: &Arc<Self>,
@@ -356,6 +372,7 @@ impl CatalogReader {
         (site, partitions): (&Site, &[Partition]),
         groups: &BTreeMap<Name, Vec<Partition>>,
         feed: Option<FeedScope<'_>>,
+        is_hedge: bool,
     ) -> Result<Option<BTreeMap<Partition, Pin>>, RepairFailure> {
         let prefix = feed.map(|feed| feed.prefix);
         let mut preferred = view.get_peers(feed.iter().flat_map(|feed| feed.names));
@@ -375,21 +392,28 @@ impl CatalogReader {
                 }
             }
         };
+        let choice = QuorumChoice { site, feed_replicas: &preferred, is_hedge };
         let is_sufficient = |replies: &Replies<Snapshot>| {
             let mut answers = replies.iter().filter(|(peer, _)| is_preferred(peer));
             (answers.clone().count() == preferred.len()
                 || answers.any(|(_, snapshot)| !snapshot.summaries.is_empty()))
-                && partitions.iter().all(|&index| select_quorum(site, index, replies).is_some())
+                && partitions.iter().all(|&index| choice.select_quorum(index, replies).is_some())
         };
-        let replies =
-            self.rpc.gather_replies(view.get_peers(groups.keys()), ask, is_sufficient).await;
+        let select_grace = |replies: &Replies<Snapshot>| match is_hedge
+            || partitions.iter().any(|&index| choice.needs_lagging(index, replies))
+        {
+            true => THIRD_REPLY_GRACE,
+            false => Duration::ZERO,
+        };
+        let peers = view.get_peers(groups.keys());
+        let replies = self.rpc.gather_with_grace(peers, ask, is_sufficient, select_grace).await;
         // A quorum without a preferred replica will do, and `select_quorum` checks for one.
         let mut replies = replies.unwrap_or_else(|insufficient| insufficient.0);
         replies.sort_by_key(|(peer, _)| !is_preferred(peer));
 
         let (mut pins, mut repairs) = (BTreeMap::new(), BTreeMap::<_, Vec<Partition>>::new());
         for &partition in partitions {
-            let Some(quorum) = select_quorum(site, partition, &replies) else { return Ok(None) };
+            let Some(quorum) = choice.select_quorum(partition, &replies) else { return Ok(None) };
             let get_summary = |index: usize| replies[index].1.summaries[&partition];
             let first = get_summary(quorum[0]);
             if quorum[1..].iter().all(|&index| first.is_some() && get_summary(index) == first) {
@@ -419,7 +443,7 @@ impl CatalogReader {
         }
         pins.extend(try_join_all(repair_futures).await?.into_iter().flatten());
         for (&partition, pin) in pins.iter_mut().filter(|_| feed.is_some()) {
-            let quorum = select_quorum(site, partition, &replies).into_iter().flatten();
+            let quorum = choice.select_quorum(partition, &replies).into_iter().flatten();
             let numbers = quorum
                 .map(|index| Some((replies[index].0.name.clone(), replies[index].1.last_number?)));
             pin.last_numbers = LastNumbers(Option::from_iter(numbers).unwrap_or_default());

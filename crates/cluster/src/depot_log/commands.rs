@@ -41,6 +41,8 @@ const SUBMISSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// trips of that pass before it is suspected, but a suspicion lasts at least the minimum.
 const LEADER_GRACE: Duration = Duration::from_millis(400);
 const LEADER_GRACE_MIN: Duration = Duration::from_millis(200);
+/// A collection of changes that takes longer than this may be copying a large gap.
+const LAG_PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const SUBMISSION_COUNT_MAX: u32 = 3;
 const BALLOT_COUNT_MAX: u32 = 3;
 /// Grows with each lost ballot, so that one of two competing leaders finishes its round.
@@ -146,9 +148,12 @@ impl SubmitCommand {
         if let Some(Leadership::Lagging(failure)) = log.leaderships.lock().get(&partition) {
             return Err(failure.clone());
         }
-        let (required_ids, mut unconfirmed_path) =
-            (Box::pin(self.collect_required_changes(log, view)).await?, None);
-        let mut branch = None;
+        let required_ids = tokio::select! {
+            biased;
+            outcome = Box::pin(self.collect_required_changes(log, view)) => outcome?,
+            Err(failure) = log.wait_until_lagging(partition) => return Err(failure),
+        };
+        let (mut unconfirmed_path, mut branch) = (None, None);
         let decide = async {
             let (target, open) = ((partition, start_id), ClosedTimes::default());
             let (depot, time_us) = match &self.command {
@@ -366,6 +371,15 @@ fn create_backlog_failure() -> Failure {
 }
 
 impl DepotLog {
+    /// Fails once this replica is too far behind to lead `partition`. Only a ballot shows that, so it
+    /// begins one early, while a slow collection of changes still delays the command.
+    async fn wait_until_lagging(self: &Arc<Self>, partition: Partition) -> Outcome<Infallible> {
+        loop {
+            sleep(LAG_PROBE_INTERVAL).await;
+            self.send_to_leader(partition, None)?;
+        }
+    }
+
     /// Has the first candidate that can lead `partition` carry out `command`.
     pub(super) async fn submit_command(
         self: &Arc<Self>,

@@ -8,7 +8,7 @@ use deltastore_model::{Partition, Site};
 use deltastore_runtime::progress::{ProgressLock, run_with_deadline};
 use futures::future::{OptionFuture, select_all};
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::call::Rpc;
 use super::failure::{Failure, Outcome};
@@ -238,17 +238,38 @@ impl Rpc {
         attempt: impl Fn(Arc<Peer>) -> F,
         is_sufficient: impl Fn(&Replies<T>) -> bool,
     ) -> Result<Replies<T>, InsufficientReplies<T>> {
+        self.gather_with_grace(peers, attempt, is_sufficient, |_| Duration::ZERO).await
+    }
+
+    /// Like `gather_replies`, but waits for a further reply for as long as `select_grace` says of
+    /// the sufficient ones.
+    pub(crate) async fn gather_with_grace<T, F: Future<Output = Outcome<T>>>(
+        &self,
+        peers: Peers,
+        attempt: impl Fn(Arc<Peer>) -> F,
+        is_sufficient: impl Fn(&Replies<T>) -> bool,
+        select_grace: impl Fn(&Replies<T>) -> Duration,
+    ) -> Result<Replies<T>, InsufficientReplies<T>> {
         let start_attempt = |peer: Arc<Peer>| {
             let future = attempt(peer.clone());
             async move { (peer, future.await) }
         };
         let mut attempts: FuturesUnordered<_> = peers.into_iter().map(start_attempt).collect();
-        let mut replies = Vec::new();
-        while let Some((peer, outcome)) = attempts.next().await {
+        let (mut replies, mut deadline) = (Vec::new(), None);
+        loop {
+            let next = match deadline {
+                Some(deadline) => timeout_at(deadline, attempts.next()).await.unwrap_or(None),
+                None => attempts.next().await,
+            };
+            let Some((peer, outcome)) = next else { break };
             if let Ok(reply) = outcome {
                 replies.push((peer, reply));
                 if is_sufficient(&replies) {
-                    return Ok(replies);
+                    let grace = select_grace(&replies);
+                    if grace.is_zero() {
+                        return Ok(replies);
+                    }
+                    deadline.get_or_insert(Instant::now() + grace);
                 }
             }
         }

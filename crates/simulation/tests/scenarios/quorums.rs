@@ -1,6 +1,7 @@
 //! What a quorum of one site answers while its replicas differ.
 
 mod emptied_replicas;
+mod lagging_replicas;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -110,6 +110,27 @@ fn returning_first_candidate_does_not_lead_while_it_copies_the_log() {
     });
 }
 
+/// The first candidate leads no round before the release, and cannot fetch the save that it names.
+#[test]
+fn returning_first_candidate_passes_on_a_command_whose_changes_it_lacks() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let [(leading_site, first), (_, second), _] = &list_candidates(world);
+        let (partition, grant) = (isolate_site(world, leading_site), create_acquire(1, "ann"));
+        decide_request(world, second, &grant).await;
+        let change_id = save_version(world, second, None).await.change_id;
+        sleep_ms(10_000).await;
+        let name = first.clone();
+        let _slow_copy = world.delay_messages(move |message| {
+            message.request_kind == FETCH_CHANGES && message.sender.name == name
+        });
+        drop(partition);
+        sleep_ms(3000).await;
+        let start_time = Instant::now();
+        decide_request(world, second, &create_release(2, &grant, Some(change_id))).await;
+        assert!(start_time.elapsed() < Duration::from_secs(3), "{:?}", start_time.elapsed());
+    });
+}
+
 #[test]
 fn successor_probes_a_paused_leader_during_the_grace() {
     let durations_ms = std::cell::RefCell::new(Vec::new());
