@@ -142,6 +142,8 @@ pub struct FeedPage {
     pub cursor: String,
     /// The pages up to the first one without more describe one consistent state.
     pub has_more: bool,
+    /// Whether an earlier page chose that state, which may then lack changes from before this request.
+    pub continues_round: bool,
     /// Numbers whose changes that state includes; see `Node::confirm_quorum_number`.
     pub last_numbers: LastNumbers,
 }

@@ -130,7 +130,7 @@ impl CatalogReader {
         })?;
         let (mut starts, mut as_of, folded_path) = self.decode_feed_cursor(prefix, cursor)?;
         let partition = self.rpc.get_view().layout.get_partition(depot);
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let (deadline, continues_round) = (Instant::now() + REQUEST_TIMEOUT, as_of.is_some());
         while !starts.is_empty() {
             let names = &Vec::from_iter(starts.iter().map(|start| start.node.clone()));
             let pin_replica = |_| self.pin_replica(partition, FeedScope { prefix, names });
@@ -158,7 +158,7 @@ impl CatalogReader {
             let after = Pin { alternatives, ..Pin::new(&node, LogPosition { sequence, ..as_of }) };
             let as_of = has_more.then_some(as_of);
             let cursor = self.encode_feed_cursor(prefix, &after, as_of, folded_path);
-            return Ok(FeedPage { files, cursor, has_more, last_numbers });
+            return Ok(FeedPage { files, cursor, has_more, continues_round, last_numbers });
         }
         Err(create_expiry_error())
     }

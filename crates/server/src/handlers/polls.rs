@@ -104,6 +104,8 @@ struct Feeds {
     byte_count: usize,
     /// Those of the last page that was read.
     last_numbers: LastNumbers,
+    /// Whether any of them describes the state of an earlier request, whose number is unknown.
+    continues_round: bool,
 }
 
 /// Returns the first page of each of `feeds`. From the one that
@@ -112,7 +114,8 @@ struct Feeds {
 async fn read_feeds(call: &Call, feeds: &[FeedPosition], limit: usize) -> Result<Feeds> {
     let reads = Vec::from_iter(feeds.iter().map(|feed| read_feed(call, feed, limit)));
     let mut pages = stream::iter(reads).buffered(FEED_CONCURRENCY);
-    let Feeds { mut replies, mut byte_count, mut last_numbers } = Feeds::default();
+    let Feeds { mut replies, mut byte_count, mut last_numbers, mut continues_round } =
+        Feeds::default();
     while let Some(page) = pages.try_next().await? {
         let page_bytes = page.as_ref().map_or(0, |page| estimate_file_bytes(&page.files));
         if byte_count > 0 && byte_count + page_bytes > FEED_BYTES_MAX {
@@ -123,13 +126,14 @@ async fn read_feeds(call: &Call, feeds: &[FeedPosition], limit: usize) -> Result
             let mut files = Vec::from_iter(page.files.into_iter().map(FileDocument::from));
             files.iter_mut().flat_map(|file| &mut file.heads).for_each(create_message_filter(call));
             last_numbers = page.last_numbers;
+            continues_round |= page.continues_round;
             FeedReply { files, cursor: page.cursor, has_more: page.has_more }
         }));
     }
     replies.extend(feeds[replies.len()..].iter().map(|feed| {
         Some(FeedReply { files: Vec::new(), cursor: feed.cursor.clone(), has_more: true })
     }));
-    Ok(Feeds { replies, byte_count, last_numbers })
+    Ok(Feeds { replies, byte_count, last_numbers, continues_round })
 }
 
 /// Returns the heads of each of `paths`, unless it has several. An unreadable file has none.
@@ -149,7 +153,8 @@ async fn read_heads(call: &Call, paths: &[String]) -> Result<Vec<Option<Vec<Vers
     Ok(paths.into_iter().map(describe_heads).collect())
 }
 
-/// Returns the last number of `depot` on a quorum, and feeds that include its changes.
+/// Returns the last number of `depot` on a quorum, and feeds that include its changes. With a feed
+/// that continues a round, there is no such number.
 async fn read_numbered_feeds(
     call: &Call,
     depot: &str,
@@ -165,13 +170,14 @@ async fn read_numbered_feeds(
     {
         let mut read = read_feeds(call, feeds, limit).await?;
         let last = node.confirm_quorum_number(depot, take(&mut read.last_numbers)).await;
-        if last.is_some() {
+        if last.is_some() || read.continues_round {
             return Ok((last, read));
         } else if read.replies[0].is_none() {
             return Ok((find_number().await, read));
         }
     }
-    Ok((find_number().await, read_feeds(call, feeds, limit).await?))
+    let (last, read) = (find_number().await, read_feeds(call, feeds, limit).await?);
+    Ok((last.filter(|_| !read.continues_round), read))
 }
 
 fn describe_losses(call: &Call) -> Losses {
