@@ -33,7 +33,7 @@ Single copies are not followed: moving a finished asset out of a secret director
 
 ## Cost
 
-A token's rights are computed once for each state of the rules, as sorted ranges. Microseconds of the nodes' CPU for each request, on one cluster with 1,000 rules and 50 policies, all in one depot of 1,000 files:
+A token's rights were computed once for each state of the rules, as sorted ranges, which [path filters](path-filters.md) have replaced. Microseconds of the nodes' CPU for each request, on one cluster with 1,000 rules and 50 policies, all in one depot of 1,000 files:
 the median (and range) of 45 alternating rounds, in a build with `opt-level = 1`, on a busy machine without hardware counters.
 
 | rules that match the user | 0 | 40 | 960 |

@@ -23,5 +23,19 @@ The fixed point also denies paths that no branch has filled, such as `main/old/o
 Each bound denies, except the last.
 
 - Resolving one source takes at most 100,000 steps. Otherwise its destination is denied to every user with a denial.
-- A directory has at most 16,384 sources with exclusions.
+- A directory has at most 16,384 sources with exclusions, and those above one path have 16 times that together.
 - A workspace needs the keys themselves. Their expansion stops where a cycle repeats, and has a budget; past it a poll fails and names the remedy.
+
+## Cost
+
+`experiments/access-limits` has 10,000 denials, 3,500 branches and 6,000 users, no two with equal rules. These are microseconds of the nodes' CPU, the medians of nine alternating rounds,
+in a development build on a busy machine. Half of the listed files are denied, and the user's page skips them.
+
+| request | admin | restricted user |
+|---|---|---|
+| read | 179 | 157 |
+| page of the depot's listing | 7,068 | 12,059 |
+| page of a branch's listing | 8,686 | 12,985 |
+| page of `changes` | 11,492 | 13,699 |
+
+After each edit, a new branch included, a user's first request takes 1.3 ms more, and the first listing of a directory about 3 ms. The node grew from 109 MiB to 382 MiB; its three caches hold at most 384 MiB.

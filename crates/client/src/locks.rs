@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use deltastore_model::api::{
-    self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, Identity, LocksQuery,
-    LocksReply, ReleaseRequest,
+    self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, LocksQuery, LocksReply,
+    ReleaseRequest,
 };
 use deltastore_model::{ErrorCode, FilePath};
 use hyper::Method;
@@ -83,7 +83,7 @@ impl Client {
         if locks.is_empty() {
             return Ok(());
         }
-        let Identity { grant, .. } = self.get_identity().await?;
+        let grant = self.get_grant().await?;
         let paths: HashSet<_> = paths.into_iter().map(FilePath::get_folded).collect();
         locks.retain(|lock| {
             !lock.shared && *lock.user != grant.user && paths.contains(lock.path.get_folded())

@@ -13,6 +13,8 @@ use crate::path_graph::{Link, NodeIndex, PathGraph, ROOT_INDEX};
 
 /// A directory with more sources than this that have exclusions is excluded as a whole.
 const SOURCE_COUNT_MAX: usize = 16_384;
+/// The same for the sum of those of all directories above it, which bounds the work for one path.
+const PATH_SOURCE_COUNT_MAX: usize = 16 * SOURCE_COUNT_MAX;
 
 /// The flag of a node whose file is excluded, and so are those below it that have no node.
 const IS_EXCLUDED: u8 = 1;
@@ -111,10 +113,13 @@ struct Directory {
     positions: Vec<Position>,
     /// The value of the files that have no node.
     is_excluded: bool,
+    /// The positions of all directories above it.
+    outer_position_count: usize,
 }
 
 impl Directory {
-    const EXCLUDED: Self = Self { positions: Vec::new(), is_excluded: true };
+    const EXCLUDED: Self =
+        Self { positions: Vec::new(), is_excluded: true, outer_position_count: 0 };
 }
 
 /// The files that any of some layers excludes. Without a layer it excludes none.
@@ -192,7 +197,7 @@ impl PathFilter {
                 positions.extend(insert_position(&mut known_bits, target).then_some(target));
             }
         }
-        Directory { positions, is_excluded }
+        Directory { positions, is_excluded, outer_position_count: 0 }
     }
 
     fn open_root(&self) -> Directory {
@@ -211,7 +216,8 @@ impl PathFilter {
         if parent.positions.is_empty() {
             return parent;
         }
-        let mut is_excluded = false;
+        let outer_position_count = parent.outer_position_count + parent.positions.len();
+        let mut is_excluded = outer_position_count > PATH_SOURCE_COUNT_MAX;
         parent.positions.retain_mut(|position| match self.find_child(*position, name) {
             Ok(child) => {
                 *position = child;
@@ -222,7 +228,10 @@ impl PathFilter {
                 false
             }
         });
-        if is_excluded { Directory::EXCLUDED } else { self.open_directory(parent.positions) }
+        match is_excluded {
+            true => Directory::EXCLUDED,
+            false => Directory { outer_position_count, ..self.open_directory(parent.positions) },
+        }
     }
 
     fn excludes_file(&self, directory: &Directory, name: &str) -> bool {

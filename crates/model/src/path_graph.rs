@@ -13,7 +13,7 @@ pub(crate) const ROOT_INDEX: NodeIndex = 0;
 /// The steps for the links of one source. Past these, it is `Link::Unresolved`.
 const SOURCE_STEP_COUNT_MAX: usize = 100_000;
 /// Once all sources together have taken these steps, each has only `SOURCE_STEP_COUNT_MIN`.
-const TOTAL_STEP_COUNT_MAX: usize = 50_000_000;
+const TOTAL_STEP_COUNT_MAX: usize = 10_000_000;
 const SOURCE_STEP_COUNT_MIN: usize = 1024;
 
 /// What the files in a directory inherit.

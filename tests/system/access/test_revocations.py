@@ -505,3 +505,18 @@ async def test_revocation_names_a_node_that_was_removed_as_dead():
         await create_user(admin)
         output = run_program("env", *variables, find_binary(), "token", "revoke", "--user", "ada")
         assert "a removed node (a3)" in output
+
+
+async def test_user_revocation_sends_no_other_token_records_between_the_sites():
+    async with open_dev(sites=3) as cluster:
+        admin, random = cluster.nodes[0].client, Random(1)
+        # The records total 500 KB at each site.
+        for _ in range(100):
+            prefixes = [f"game/{random.randbytes(100).hex()}" for _ in range(24)]
+            user = await create_user(admin, read=prefixes)
+        await cluster.wait_until_converged()
+        initial_bytes = await cluster.sum_status_field("wan_bytes_sent")
+        reply = await admin.send_request("DELETE", "/v1/user-tokens/ada", None, REPRESENTATION)
+        assert reply.get_json()["unconfirmed_nodes"] == {}
+        assert await cluster.sum_status_field("wan_bytes_sent") - initial_bytes < 150_000
+        assert await get_statuses(cluster, user) == {401}

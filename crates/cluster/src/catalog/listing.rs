@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use deltastore_model::api::PAGE_ENTRY_COUNT_DEFAULT;
+use deltastore_model::api::{Identity, PAGE_ENTRY_COUNT_DEFAULT};
 use deltastore_model::limits::PAGE_ENTRY_COUNT_MAX;
 use deltastore_model::{FileHeads, Name, PageBudget, Partition, PathPrefix, Result, Site};
+use deltastore_runtime::progress::report_progress;
 use deltastore_store::{Catalog, ListQuery, LogPosition};
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, Stream, StreamExt};
@@ -19,7 +20,7 @@ use super::state::CatalogReader;
 use crate::api::{ListPage, ListRequest};
 use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, View, retry_until};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct ListFiles {
     query: ListQuery,
     positions: BTreeMap<Partition, LogPosition>,
@@ -75,6 +76,33 @@ impl Request for ListFiles {
 pub(crate) struct ListFirstFiles {
     partition: Partition,
     query: ListQuery,
+    /// If set, the files are records of tokens, and the only page has the latest one of this user. So
+    /// the traffic and the round trips do not grow with the number of tokens.
+    token_user: Option<String>,
+}
+
+/// Returns a page with the latest token of `user` in all pages of `request`, if there is one.
+async fn find_latest_token(
+    (reader, view): (&Arc<CatalogReader>, &Arc<View>),
+    mut request: ListFiles,
+    user: &str,
+) -> Outcome<Files> {
+    let parse_record = |file: FileHeads| {
+        let identity = Identity::parse_record(&file.0[0].message)?;
+        (identity.grant.user == user).then_some((identity.issued, file))
+    };
+    let mut latest = None;
+    loop {
+        let page = request.clone().serve(reader, view).await?;
+        request.query.after = page.get_end().map(str::to_owned);
+        let records = page.files.into_iter().filter_map(parse_record);
+        latest = records.chain(latest).max_by_key(|(time, _)| *time);
+        if request.query.after.is_none() {
+            let files = Vec::from_iter(latest.map(|(_, file)| file));
+            return Ok(Files { files, omitted: OmittedHeads::default(), ..page });
+        }
+        report_progress();
+    }
 }
 
 impl Request for ListFirstFiles {
@@ -82,11 +110,20 @@ impl Request for ListFirstFiles {
     type Reply = (Snapshot, Files);
     const IS_EPOCH_BOUND: bool = true;
 
+    fn is_long_poll(&self) -> bool {
+        self.token_user.is_some()
+    }
+
     async fn serve(self, reader: &Arc<CatalogReader>, view: &Arc<View>) -> Outcome<Self::Reply> {
-        let Self { partition, query } = self;
+        let Self { partition, query, token_user } = self;
         let snapshot = GetSnapshot::new(vec![partition]).serve(reader, view).await?;
         let positions = BTreeMap::from([(partition, snapshot.position)]);
-        Ok((snapshot, ListFiles { query, positions }.serve(reader, view).await?))
+        let request = ListFiles { query, positions };
+        let page = match token_user {
+            None => request.serve(reader, view).await?,
+            Some(user) => find_latest_token((reader, view), request, &user).await?,
+        };
+        Ok((snapshot, page))
     }
 }
 
@@ -196,16 +233,18 @@ impl CatalogReader {
         let view = self.rpc.get_view();
         let partition = view.layout.get_partition(prefix.get_depot().unwrap_or_default());
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
-        let list = |peer| async move { Ok(self.list_replica(&peer, partition, prefix).await?.0) };
+        let list =
+            |peer| async move { Ok(self.list_replica(&peer, partition, (prefix, None)).await?.0) };
         replicas.map(list).collect::<FuturesUnordered<_>>()
     }
 
     /// Returns the files with `prefix` on `peer`, and the state in which that replica listed them.
+    /// For `token_user`, see `ListFirstFiles`.
     pub(super) async fn list_replica(
         self: &Arc<Self>,
         peer: &Arc<Peer>,
         partition: Partition,
-        prefix: &PathPrefix,
+        (prefix, token_user): (&PathPrefix, Option<&str>),
     ) -> Outcome<(Vec<FileHeads>, Snapshot)> {
         let view = self.rpc.get_view();
         let create_query = |after| ListQuery {
@@ -215,7 +254,11 @@ impl CatalogReader {
             includes_deleted: true,
             ..ListQuery::default()
         };
-        let request = ListFirstFiles { partition, query: create_query(None) };
+        let request = ListFirstFiles {
+            partition,
+            query: create_query(None),
+            token_user: token_user.map(Into::into),
+        };
         let (snapshot, mut page) = self.rpc.call_peer(&view, peer, request).await?;
         let mut files = Vec::new();
         loop {
@@ -224,6 +267,7 @@ impl CatalogReader {
             if !page.has_more {
                 return Ok((files, snapshot));
             }
+            report_progress();
             let query = create_query(files.last().map(|file| get_folded_path(file).to_owned()));
             let positions = BTreeMap::from([(partition, snapshot.position)]);
             page = self.rpc.call_peer(&view, peer, ListFiles { query, positions }).await?;

@@ -87,10 +87,20 @@ impl CatalogReader {
         prefix: &PathPrefix,
         coverage: RecordCoverage,
     ) -> MergedRecords {
+        self.merge_selected_records(prefix, None, coverage).await
+    }
+
+    /// Like `merge_records`. With `token_user`, each replica gives only the latest token of that user.
+    pub async fn merge_selected_records(
+        self: &Arc<Self>,
+        prefix: &PathPrefix,
+        token_user: Option<&str>,
+        coverage: RecordCoverage,
+    ) -> MergedRecords {
         let view = self.rpc.get_view();
         let partition = view.layout.get_partition(prefix.get_depot().unwrap_or_default());
         let list = |peer: Arc<Peer>| async move {
-            let listing = pin!(self.list_replica(&peer, partition, prefix));
+            let listing = pin!(self.list_replica(&peer, partition, (prefix, token_user)));
             (peer.name.clone(), run_until_stalled(MERGE_TIMEOUT, listing).await)
         };
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));

@@ -31,6 +31,13 @@ impl Node {
         self.catalog_reader.merge_records(prefix, coverage).await
     }
 
+    /// Like `merge_records` of the acknowledged tokens, with only each replica's latest one of `user`.
+    pub async fn merge_latest_tokens(&self, prefix: &PathPrefix, user: &str) -> MergedRecords {
+        self.catalog_reader
+            .merge_selected_records(prefix, Some(user), RecordCoverage::Acknowledged)
+            .await
+    }
+
     /// At an abandoned node, lists `prefix` at a node of the restored cluster, if one answers.
     pub async fn list_restored_paths(&self, prefix: &PathPrefix) -> Vec<FilePath> {
         self.announcer.list_restored_paths(prefix).await

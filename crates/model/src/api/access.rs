@@ -237,6 +237,13 @@ pub struct EffectiveRights {
     pub is_truncated: bool,
 }
 
+impl super::Identity {
+    /// Parses the message of the record of an issued token.
+    pub fn parse_record(message: &str) -> Option<Self> {
+        serde_json::from_str(message).ok()
+    }
+}
+
 /// The query of `GET /v1/policies`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage};
+use deltastore_cluster::{EntryRequest, EntrySource, Node};
 use deltastore_model::api::{Identity, RevocationTimeReply};
 use deltastore_model::{ChangeHeader, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result};
 use jiff::Timestamp;
@@ -60,9 +60,9 @@ pub async fn list_issued_tokens(node: &Arc<Node>) -> Result<Vec<(TokenRecord, St
 /// Returns a time that covers the recorded tokens of `user` at any site.
 pub async fn find_revocation_time(node: &Node, user: &str) -> RevocationTimeReply {
     let prefix = PathPrefix::create_system_prefix(ISSUED_DIRECTORY).expect("the prefix is valid");
-    let merged = node.merge_records(&prefix, RecordCoverage::Acknowledged).await;
-    let tokens = parse_tokens(&merged.files).into_iter().map(|(record, _)| record.identity);
-    let times = tokens.filter(|token| token.grant.user == user).filter_map(|token| token.issued);
+    let merged = node.merge_latest_tokens(&prefix, user).await;
+    let times =
+        parse_tokens(&merged.files).into_iter().filter_map(|(record, _)| record.identity.issued);
     RevocationTimeReply {
         until: times.fold(Timestamp::now(), Timestamp::max),
         unconfirmed_nodes: merged.missing_nodes.unwrap_or_default(),

@@ -671,3 +671,30 @@ impl Revocations {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use deltastore_model::api::Grant;
+
+    use super::*;
+    use crate::auth::create_identity;
+
+    #[test]
+    fn check_of_one_token_lists_only_the_records_that_can_revoke_it() {
+        let (revocations, time) =
+            (Revocations::new(&ClusterSecret::generate()), Timestamp::UNIX_EPOCH);
+        let identity = create_identity(Grant { user: "ada".into(), ..Grant::default() }, time);
+        let prefixes =
+            revocations.list_token_prefixes(&Principal::new(identity.clone()).unwrap()).unwrap();
+        for (name, expected) in [
+            (identity.id, true),
+            (revocations.format_user_revocation("ada", time), true),
+            (format!("{}0/{}", revocations.restore_directory, generate_edit_id()), true),
+            (generate_edit_id(), false),
+            (revocations.format_user_revocation("kim", time), false),
+        ] {
+            let path = FilePath::create_system_path(&format!("{DIRECTORY}{name}")).unwrap();
+            assert_eq!(prefixes.iter().any(|prefix| prefix.matches(&path)), expected, "{name}");
+        }
+    }
+}

@@ -216,6 +216,19 @@ fn directory_with_too_many_sources_is_denied_and_the_check_names_the_cause() {
 }
 
 #[test]
+fn check_of_one_path_visits_a_bounded_number_of_sources() {
+    let directory = "/a".repeat(100);
+    let mut edits = vec![add_rule(Effect::Deny, Right::Read, "game/secret")];
+    for index in 0..3000 {
+        edits.push(add_branch("game/secret", &format!("v/{index}{directory}/b")));
+        edits.push(add_branch(&format!("v/{index}"), "game/all"));
+    }
+    let principal = create_principal(&create_rule_set(&edits), false, &[""]);
+    assert_eq!(get_rights(&principal, "game/all/a/a/file"), (true, true));
+    assert_eq!(get_rights(&principal, &format!("game/all{directory}/file")), (false, false));
+}
+
+#[test]
 fn size_of_the_rights_is_the_sum_of_the_rules_and_branches() {
     let deny_secret = |index, subject| {
         let mut edit =
