@@ -174,9 +174,16 @@ async fn inject_at_machine(machine: &Machine, fault: Fault, duration: Duration) 
         Fault::FailedSync => {
             count_event("failed syncs");
             let disk = machine.draw_disk();
-            disk.fail_syncs(draw_in(1..4) as u32);
+            if draw_bool(0.5) {
+                disk.fail_syncs(draw_in(1..4) as u32);
+            } else {
+                count_event("failed writes, syncs, renames or removals");
+                let start = draw_in(0..12) as u64;
+                disk.fail_operations(start..start + draw_item(&[1, 2, 8]));
+            }
             sleep(duration).await;
             disk.fail_syncs(0);
+            disk.fail_operations(0..0);
             if draw_bool(0.5) {
                 disk.evict_cache();
             }

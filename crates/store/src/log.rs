@@ -89,6 +89,7 @@ pub struct Log {
     end: AtomicU64,
     synced_end: AtomicU64,
     part_count: AtomicU64,
+    failed_removals: Arc<attachment::FailedRemovals>,
     sharding: sharding::Sharding,
 }
 
@@ -132,6 +133,7 @@ impl Log {
             end: AtomicU64::new(tail.end),
             synced_end: AtomicU64::new(tail.watermark),
             part_count: AtomicU64::new(0),
+            failed_removals: Arc::default(),
             sharding: Default::default(),
         };
         log.sharding.count_attachments(log.parse_attachment_ids(&file_names).len());
@@ -168,6 +170,11 @@ impl Log {
         self.remove_orphans(end, &[])?;
         *writer = truncated;
         Ok(())
+    }
+
+    /// Makes appends and syncs fail until `recover`, as a failed fsync does.
+    pub fn refuse_writes(&self, cause: String) {
+        self.writer.lock().failure = Some(cause);
     }
 
     /// Precedes the removal of attachments, whose records could otherwise return after a crash.

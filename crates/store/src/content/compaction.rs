@@ -55,6 +55,7 @@ impl ContentStore {
         }
         let has_index_work = index.maintain(&self.storage.log)?;
         self.update_damage_marks()?;
+        self.storage.log.retry_removals()?;
         Ok(result? | has_index_work | self.storage.log.shard_attachments()?)
     }
 

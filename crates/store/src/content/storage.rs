@@ -28,8 +28,9 @@ pub struct Storage {
     pub index: Index,
     /// Held over an append and its index write, so that the index sees records in log order.
     writer: Mutex<()>,
-    /// Write-locked by `recover`, during which the index shows an old state.
-    recovery: RwLock<()>,
+    /// Write-locked by `recover`, during which the index shows an old state. Holds whether the last
+    /// recovery has failed, after which the index may be ahead of the log or behind it.
+    recovery: RwLock<bool>,
     /// Replaced by `recover`, which can reuse addresses.
     epoch: AtomicU64,
     pub totals: Mutex<Totals>,
@@ -79,20 +80,26 @@ impl Storage {
     }
 
     pub fn recover(&self) -> Result<()> {
-        let _recovery = self.recovery.write();
+        let mut has_failed = self.recovery.write();
         self.epoch.store(NEXT_EPOCH.fetch_add(1, Ordering::Relaxed), Ordering::SeqCst);
         self.has_new_garbage.store(true, Ordering::SeqCst);
-        self.log.recover()?;
-        self.index.recover()?;
-        self.update_index()
+        let result = self.log.recover().and_then(|()| self.index.recover());
+        let result = result.and_then(|()| self.update_index());
+        *has_failed = result.is_err();
+        // Every checkpoint, removal and acknowledgement syncs the log first.
+        result.inspect_err(|error| self.log.refuse_writes(format!("the recovery failed: {error}")))
     }
 
     /// Fails instead of waiting for a recovery, because a rebuild of the index can take minutes.
-    pub fn exclude_recovery(&self) -> Result<RwLockReadGuard<'_, ()>> {
-        self.recovery.try_read().ok_or_else(|| {
+    pub fn exclude_recovery(&self) -> Result<RwLockReadGuard<'_, bool>> {
+        let has_failed = self.recovery.try_read().ok_or_else(|| {
             let message = "the content store is recovering";
             StoreError::Io(std::io::Error::new(std::io::ErrorKind::ResourceBusy, message))
-        })
+        })?;
+        if *has_failed {
+            return Err(StoreError::NeedsRecovery("the last recovery failed".into()));
+        }
+        Ok(has_failed)
     }
 
     pub fn get_epoch(&self) -> u64 {
@@ -238,7 +245,7 @@ pub fn read_key_values(index: &Index, key: StorageKey) -> Result<Vec<(ContentId,
 pub struct Writer<'a> {
     storage: &'a Storage,
     _guard: MutexGuard<'a, ()>,
-    _recovery: RwLockReadGuard<'a, ()>,
+    _recovery: RwLockReadGuard<'a, bool>,
 }
 
 impl Writer<'_> {

@@ -1,10 +1,12 @@
 //! Large records. The body is a file of its own, so that writing and syncing it delays no append.
 
+use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use deltastore_runtime::{Disk, DiskFile};
+use parking_lot::Mutex;
 
 use super::frame::Control;
 use super::{Appended, Log, format_file_name, parse_file_name};
@@ -14,10 +16,15 @@ const EXTENSION: &str = "large";
 const PART_EXTENSION: &str = ".part";
 const BUFFER_BYTES: usize = 1 << 20;
 
-/// A file that no record names yet. It is removed when dropped, or else at the next open.
+/// The names of the abandoned files that may still be on the disk.
+pub(super) type FailedRemovals = Mutex<BTreeSet<String>>;
+
+/// A file that no record names yet. It is removed when dropped, or else by `retry_removals` or the
+/// next open.
 struct PartFile {
     disk: Arc<dyn Disk>,
     name: Option<String>,
+    failed_removals: Arc<FailedRemovals>,
     /// A synced file's removal is synced too, so that a crash restores no bytes of a purged content.
     is_synced: bool,
 }
@@ -27,7 +34,8 @@ impl Drop for PartFile {
         let Some(name) = &self.name else { return };
         let sync_removal = |()| if self.is_synced { self.disk.sync_directory() } else { Ok(()) };
         if let Err(error) = self.disk.remove_file(name).and_then(sync_removal) {
-            tracing::warn!(file = name, %error, "an abandoned file stays until the next start");
+            tracing::warn!(file = name, %error, "an abandoned file was not removed; maintenance retries that");
+            self.failed_removals.lock().insert(name.clone());
         }
     }
 }
@@ -87,7 +95,12 @@ impl Log {
         let number = self.part_count.fetch_add(1, Ordering::Relaxed);
         let name = format!("{}-{:x}-{number:x}{PART_EXTENSION}", self.prefix, self.get_end());
         let file = self.disk.open_file(&name)?;
-        let part = PartFile { disk: self.disk.clone(), name: Some(name), is_synced: false };
+        let part = PartFile {
+            disk: self.disk.clone(),
+            name: Some(name),
+            failed_removals: self.failed_removals.clone(),
+            is_synced: false,
+        };
         Ok(AttachmentWriter { part, file, written_bytes: 0, buffer: Vec::new() })
     }
 
@@ -116,6 +129,8 @@ impl Log {
             batch.push_control(&Control::Attach { part_name: part_name.clone() }.encode()).address;
         let appended = batch.push(&[&encode(id)]);
         self.disk.rename_file(&part_name, &self.get_attachment_name(id))?;
+        // The rename has replaced the file of an earlier append that failed at this address.
+        self.failed_removals.lock().remove(&self.get_attachment_name(id));
         writer.unsynced_rename_id = Some(id);
         part.name = Some(self.get_attachment_name(id));
         let result = self.write_batch(&mut writer, batch);
@@ -144,6 +159,20 @@ impl Log {
         self.sync()?;
         self.remove_if_present(&self.get_attachment_name(id))?;
         self.remove_if_present(&self.get_sharded_name(id))
+    }
+
+    /// Durably removes the abandoned files whose removal has failed.
+    pub fn retry_removals(&self) -> Result<()> {
+        if self.failed_removals.lock().is_empty() {
+            return Ok(());
+        }
+        // An append could give one of the names to another file.
+        let _writer = self.writer.lock();
+        let mut names = self.failed_removals.lock();
+        names.iter().try_for_each(|name| self.remove_if_present(name))?;
+        self.disk.sync_directory()?;
+        names.clear();
+        Ok(())
     }
 
     pub(crate) fn remove_if_present(&self, name: &str) -> Result<()> {

@@ -102,3 +102,50 @@ fn compaction_marks_the_content_of_a_damaged_record() {
     let hashes = Vec::from_iter(store.list_damaged(10).iter().map(|(_, content)| content.hash));
     assert_eq!(hashes, [compute_hash(&damaged)]);
 }
+
+#[test]
+fn store_whose_recovery_has_failed_removes_nothing() {
+    let versions = Vec::from_iter((0..8).map(|seed| create_history(seed, 500, 1).remove(0)));
+    let purge = |store: &Fixture| -> Result<()> {
+        store.purge_contents(KEY, &[compute_hash(&versions[0])])?;
+        while store.erase_purged_bytes()? {}
+        Ok(())
+    };
+    let mut failure_count = 0;
+    for (purge_index, recovery_index) in (0..40).flat_map(|i| (0..8).map(move |j| (i, j))) {
+        let mut store = create_store(&versions);
+        store.disk.fail_operations(purge_index..purge_index + 1);
+        let _ = purge(&store);
+        store.disk.fail_operations(recovery_index..recovery_index + 1);
+        failure_count += usize::from(store.recover().is_err());
+        store.disk.fail_operations(0..0);
+        // These may run before the next attempt to recover.
+        let _ = (purge(&store), store.maintain(), store.write_checkpoint());
+        store.recover().unwrap();
+        purge(&store).unwrap();
+        store.assert_readable(KEY, &versions[1..]);
+        store.crash_and_reopen();
+        store.assert_readable(KEY, &versions[1..]);
+    }
+    assert!(failure_count > 0);
+}
+
+#[test]
+fn erasure_includes_a_file_whose_removal_has_failed() {
+    let content = create_random_bytes(&mut Rng::with_seed(1), 20_000);
+    for index in 0.. {
+        let store = create_store(&[]);
+        store.disk.fail_operations(index..u64::MAX);
+        let is_inserted = store.insert(create_raw_request(KEY, None, &content)).is_ok();
+        store.disk.fail_operations(0..0);
+        store.recover().unwrap();
+        store.insert_raw(None, &content);
+        store.purge_contents(KEY, &[compute_hash(&content)]).unwrap();
+        while store.erase_purged_bytes().unwrap() {}
+        let names = [store.list_files(".part"), store.list_files(".large")].concat();
+        assert_eq!(names, [""; 0], "index={index}");
+        if is_inserted {
+            return;
+        }
+    }
+}

@@ -55,6 +55,7 @@ impl ContentStore {
             self.search_segment(&mut compaction, segment)?;
             return Ok(true);
         }
+        self.storage.log.retry_removals()?;
         self.storage.log.sync_removals()?;
         // A read that overlapped the purge may have opened a removed file's chain since.
         self.caches.clear_chains();
