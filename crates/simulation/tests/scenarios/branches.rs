@@ -5,7 +5,7 @@ use std::sync::Arc;
 use deltastore_model::{ErrorCode, FilePath, Version, VersionId};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::*;
-use deltastore_simulation::{BranchPlan, Intent, IntentEntry, World};
+use deltastore_simulation::{BranchPlan, Intent, IntentEntry, World, run_scenario};
 
 use crate::support::*;
 
@@ -163,4 +163,30 @@ fn a_listing_repairs_a_replica_that_lacks_a_branch() {
         let checkout = world.list_files(&world.get_machine("a3"), "depot/b/").await.unwrap();
         assert_eq!(Vec::from_iter(checkout.list_heads().iter().map(|head| head.id)), [id]);
     });
+}
+
+#[test]
+fn bytes_of_a_rebuild_are_linear_in_the_branches() {
+    let byte_counts = [40, 160].map(|branch_count| {
+        let byte_count = parking_lot::Mutex::new(0);
+        let report = run_scenario(0, &[1, 1], async |world| {
+            let world = &*world;
+            world.wait_until_settled().await;
+            let source = save_file(world, "a1", "depot/main/", &[]).await;
+            for index in 0..branch_count {
+                let destination = format!("depot/{index}/");
+                let intent = plan_branch(world, "depot/main/", &destination, source.id);
+                let id = retry_branch(world, "a1", &intent).await;
+                save_file(world, "a1", &destination, &[id]).await;
+            }
+            world.wait_until_settled().await;
+            let get_bytes = |node| world.get_machine(node).get_status().unwrap().wan_bytes_sent;
+            let start_bytes = get_bytes("a1") + get_bytes("b1");
+            erase_site(world, "b").await;
+            *byte_count.lock() = get_bytes("a1") + get_bytes("b1") - start_bytes;
+        });
+        assert_eq!(report.violation, None);
+        byte_count.into_inner()
+    });
+    assert!(byte_counts[1] < 5 * byte_counts[0], "byte_counts={byte_counts:?}");
 }
