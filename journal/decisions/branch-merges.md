@@ -8,13 +8,28 @@ A studio had one `cherry-pick` for each change, and picking a branch's catch-up 
 |---|---|
 | The last merge between the two directories, which `GET /v1/merge` returned | Wrong for siblings, for a merge through a third branch, and after merges that crossed. Removed before any release. |
 | Integration records for each file, as in Perforce | They cost a record a file for each merge. |
-| **The graph of branches and merges** | Built. A directory's trees are a chain, so a tree's ancestors are one number for each directory, and all bases follow from three passes over the edges. |
+| **The graph of branches and merges** | Built. As in git, a search visits the newest trees first and stops at the bases. Three passes over all edges were simpler, but crossed merges need a search for each round. |
 
 The server walks the graph, with one scan of each depot's merges, and gives a directory that the token cannot read an opaque name. Walking it in the client would have lost the merges that passed through
-a hidden branch, and brought undone changes back. A branch of copies has no record, so the client adds its edge from its first change. If the token cannot read such a branch, its source is missing from the graph.
+a hidden branch, and brought undone changes back. A branch of copies has no record, so the server reads its edge from its first change.
 
 Several bases are merged first, as git does. What conflicts there equals neither side, so two different decisions conflict again. At first a file that both had added kept one side's path, and the oracle found the missed conflict in one of 70 histories.
-A merge of subdirectories of two branches is refused: the next merge of the whole would not know of it.
+Each tree is built once, so the steps grow linearly with the rounds of crossed merges.
+
+A merge into a subdirectory gives that subdirectory a graph and a base of its own. Refusing such merges would not have helped the recorded ones, and a branch of one directory must merge back.
+If a hidden directory has one, or has further edges beside a branch of a tag that only one side has, the base is unknown and the merge is refused.
+
+## Tags
+
+A workspace's tag has each file from another number.
+
+| option | verdict |
+|---|---|
+| It stands for its number's tree | Wrong for every other branch of that number. |
+| A node whose parent is the last number that it contains wholly | Not enough: a later undo of a change that only the tag has would never arrive. |
+| **Also a parent of the first number that has all of it** | Built. If the other side has only a part of the tag, the base takes the older revision of each file. |
+
+A merge between those two numbers counts for the tag if the tag has it, and its source has no later tree of the directory. Otherwise its changes count as picked.
 
 ## The files
 
@@ -35,15 +50,16 @@ Whatever a recorded merge lacks is never offered again. So the pending merge lis
 Comparing values at the save was not enough: after `revert` and a new edit, a file looks merged.
 
 Two concurrent merges can each be right and together wrong: one brings a change, and the other starts after the source has reverted it, so it has nothing to write. The save checks its bases again.
-For the remaining race, the record has the destination's number, and every reader ignores a merge whose bases had changed by its own number. Its files then count as picked until the next merge. A lock would have
-prevented that, but costs two WAN round trips, and a killed client would block everyone's merges.
+For the remaining race, the record has the destination's number. The destination then has both merges' differences from their old base, so the next base is the merge of both sources on that base, until a later
+merge has brought them again. Ignoring the overtaken record was wrong, since its files stay. A verdict stored with the number would not cover the merges of 0.4.0, so readers decide, and only for
+the merges that last brought a base. A lock would cost two WAN round trips, and a killed client would block everyone's merges.
 
 A merge without a difference deletes an unused path. Saving a file again, which was the plan, could conflict with someone's edit or lock.
 
 ## Agreement with git
 
 `tests/system/branches` stores each file in git as two blobs under its id, so git merges renames exactly and picks the bases itself. It excuses a refusal in two cases: bases that conflict with each other, and a pick of a file
-that is absent at a path which the branch has used. It models the three rules in which a pick differs by design. [What it found](../bugs/workspace/picks-matched-files-by-path.md).
+that is absent at a path which the branch has used. It models the three rules in which a pick differs by design. `test_random_graphs.py` adds branches of tags and of subdirectories, restricted tokens and races, without renames. [What it found](../bugs/workspace/picks-matched-files-by-path.md).
 
 After the last fixes, 184 of 185 histories of 40 steps agreed, with 650 merges, 84 of them on several bases. The other, seed 208 of `all` with copies, had a refused `undo`: two files at one path had been resolved as one,
 which kept our id, while the oracle follows the content.

@@ -1,18 +1,21 @@
 //! Branches. One of a numbered tree in the same depot is an entry of the depot log, and any other is
 //! stored as copies.
 
-mod ancestry;
+mod bases;
 mod copy;
+mod graph;
+mod merge_graph;
+mod tag_trees;
 
 use deltastore_model::api::{
     self, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
 };
-use deltastore_model::{ErrorCode, FilePath, fold_path};
+use deltastore_model::{ErrorCode, FilePath, fold_path, format_branch_message};
 use hyper::Method;
 use serde::Serialize;
 
-pub use self::ancestry::{BranchPoint, MergeGraph};
 use self::copy::CopiedBranch;
+pub use self::merge_graph::{BranchPoint, MergeGraph};
 use crate::failover::Policy;
 use crate::routing::Route;
 use crate::transport::Request;
@@ -46,13 +49,6 @@ pub struct BranchReport {
     pub purged_paths: Vec<FilePath>,
 }
 
-/// The tree from which a branch was copied.
-struct BranchSource {
-    /// It ends with `/`.
-    directory: String,
-    revision: Revision,
-}
-
 /// Returns `prefix` as a directory: valid, in one depot, and ending with `/`.
 pub fn normalize_prefix(prefix: &str) -> Result<String> {
     Ok(format!("{}/", FilePath::parse(prefix.strip_suffix('/').unwrap_or(prefix))?))
@@ -61,10 +57,6 @@ pub fn normalize_prefix(prefix: &str) -> Result<String> {
 /// Returns the spelling of `path` below the directory `prefix`, whose spelling may differ.
 pub fn strip_directory<'a>(path: &'a FilePath, prefix: &str) -> &'a str {
     path.as_str().splitn(prefix.matches('/').count() + 1, '/').last().unwrap_or_default()
-}
-
-fn format_message(source: &str, destination: &str, revision: &Revision) -> String {
-    format!("Branch {destination} from {source} at {revision}")
 }
 
 fn check_tag_coverage(reply: &Tag, source: &str) -> Result<()> {
@@ -109,7 +101,7 @@ impl Client {
                 }
                 // A tag has one version of each file.
                 (request.number, request.takes_newest) = (reply.tag.number, true);
-                let create_default = || format_message(source, destination, revision);
+                let create_default = || format_branch_message(source, destination, revision);
                 request.message = options.message.clone().unwrap_or_else(create_default);
             }
         }

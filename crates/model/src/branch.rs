@@ -1,16 +1,46 @@
 //! The records of a branch and of a merge of branches. Their postcard encodings are stored formats.
 
+use std::fmt::Display;
+
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::change::encode_fields;
 use crate::{
     ChangeHeader, ChangeId, ChangeNumber, ErrorCode, FilePath, LogDigest, Name, Result, Version,
-    VersionId,
+    VersionId, fold_path,
 };
 
 /// An attribute of the first version of a branch that is stored as copies: the JSON of its source and
 /// revision.
 pub const BRANCH_ORIGIN_ATTRIBUTE: &str = "branch_origin";
+
+/// The tree from which a branch was copied. `R` is an enum with the variants `number` and `tag`.
+pub struct BranchOrigin<R> {
+    /// It ends with `/`.
+    pub source: String,
+    pub revision: R,
+}
+
+impl<R: DeserializeOwned> BranchOrigin<R> {
+    /// Reads a value of `BRANCH_ORIGIN_ATTRIBUTE`.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (source, revision) = serde_json::from_str(text).ok()?;
+        Some(Self { source, revision })
+    }
+
+    /// Returns whether `message`, that of the change with this origin, names `destination`. Nothing else
+    /// tells that from a directory above or inside it.
+    pub fn matches_message(&self, message: &str, destination: &str) -> bool {
+        let start = format_branch_message(&self.source, destination, "");
+        fold_path(message.lines().next_back().unwrap_or_default()).starts_with(&fold_path(&start))
+    }
+}
+
+/// `source` and `destination` end with `/`.
+pub fn format_branch_message(source: &str, destination: &str, revision: impl Display) -> String {
+    format!("Branch {destination} from {source} at {revision}")
+}
 
 /// The tree of a directory at a number of its depot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,13 +23,15 @@ mod path_range;
 mod path_rights;
 mod path_set;
 mod shelf;
+mod snapshot;
 #[cfg(test)]
 mod stored_ids;
 mod tree_page;
 
 pub use attributes::Attributes;
 pub use branch::{
-    BRANCH_ORIGIN_ATTRIBUTE, Branch, BranchMerge, BranchRequest, NumberedBranch, SourceTree,
+    BRANCH_ORIGIN_ATTRIBUTE, Branch, BranchMerge, BranchOrigin, BranchRequest, NumberedBranch,
+    SourceTree, format_branch_message,
 };
 pub use change::{
     Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads,
@@ -64,6 +66,7 @@ pub use path_range::PathRange;
 pub use path_rights::PathRights;
 pub use path_set::{PathRun, PathSet};
 pub use shelf::{ShelfName, ShelfTarget};
+pub use snapshot::{BaseStep, FileRevision, Snapshot};
 pub use tree_page::{
     TREE_PAGE_CONTENT_TYPE, TreePageHeader, decode_tree_page, decode_tree_page_header,
     encode_tree_page,

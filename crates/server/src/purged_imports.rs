@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use deltastore_cluster::Node;
+use deltastore_model::api::ChangeDocument;
 use deltastore_model::{
     ContentHash, Entry, ErrorCode, FilePath, GIT_BRANCH_POINT_ATTRIBUTE, GIT_BRANCH_POINT_CLAIM,
     GIT_COMMIT_ATTRIBUTE, GIT_PREFIX_ATTRIBUTE, NumberQuery, PathPrefix, PathRange, PathSet,
@@ -53,11 +54,15 @@ struct State {
 #[derive(Default)]
 pub struct PurgedImports(Mutex<State>);
 
-/// Returns the first version of the first change under `prefix`.
-async fn find_first_entry(node: &Node, prefix: &PathPrefix) -> Result<Option<Entry>> {
+/// Returns the first change under `prefix` up to `last_number`, and its first version there.
+pub async fn find_first_entry(
+    node: &Node,
+    prefix: &PathPrefix,
+    last_number: u64,
+) -> Result<Option<(ChangeDocument, Entry)>> {
     let (depot, range) =
         (prefix.get_depot().unwrap_or_default(), PathRange::for_prefix(prefix.as_str()));
-    let mut numbers = 1..node.find_numbered_change(depot, NumberQuery::Last).await?.number + 1;
+    let mut numbers = 1..last_number + 1;
     while !numbers.is_empty() {
         let filter = ChangeFilter {
             depot: depot.into(),
@@ -75,7 +80,7 @@ async fn find_first_entry(node: &Node, prefix: &PathPrefix) -> Result<Option<Ent
             let mut page = node
                 .list_change_versions(depot, change.number, range, paths, Default::default(), 1)
                 .await?;
-            return Ok(page.versions.pop().map(|version| version.entry));
+            return Ok(page.versions.pop().map(|version| (change.clone(), version.entry)));
         }
         numbers = page.remaining;
     }
@@ -88,7 +93,11 @@ async fn find_import_start(node: &Arc<Node>, directory: &str) -> Result<ImportSt
     // A branch that starts with an empty tree has only the claim.
     let commits = Vec::from_iter(read_claim(node, &prefix, GIT_BRANCH_POINT_CLAIM).await?);
     let mut start = ImportStart { commits, main_path: None };
-    if let Some(Entry { attributes, copied_from, .. }) = find_first_entry(node, &prefix).await? {
+    let depot = prefix.get_depot().unwrap_or_default();
+    let number = node.find_numbered_change(depot, NumberQuery::Last).await?.number;
+    if let Some((_, Entry { attributes, copied_from, .. })) =
+        find_first_entry(node, &prefix, number).await?
+    {
         let has_mark = |name| attributes.get(name) == Some(&*hash_import_prefix(directory));
         if has_mark(GIT_PREFIX_ATTRIBUTE) || has_mark(GIT_BRANCH_POINT_ATTRIBUTE) {
             start.commits.extend(attributes.get(GIT_COMMIT_ATTRIBUTE).map(Into::into));

@@ -193,7 +193,11 @@ class History:
             command, sides = ["undo"], (after, before)
         else:
             command, sides = ["cherry-pick", source.prefix], (before, after)
-        status, _ = self.run_command(branch, *command, str(after.number), statuses="03")
+        command.append(str(after.number))
+        if after.is_merge and source is not branch:
+            self.run_command(branch, *command, statuses="3")
+            command.append("--force")
+        status, _ = self.run_command(branch, *command, statuses="03")
         expected, own = self.predict_pick(branch.commits[-1], *sides), branch.get_tree()
         # A file that has the path of an absent one of the change may be that file, added independently.
         absent = (f for n, f in sides[0].tree.items() if n not in own and f != sides[1].tree.get(n))

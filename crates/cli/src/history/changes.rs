@@ -190,7 +190,7 @@ async fn select_unmerged(client: &Client, prefixes: [&str; 2]) -> anyhow::Result
     let points: [_; 2] = tokio::try_join!(find_point(prefixes[0]), find_point(prefixes[1]))?.into();
     let graph = client.load_merge_graph(&points).await?;
     anyhow::ensure!(
-        !graph.find_bases(&points[..1], &points[1..]).is_empty(),
+        graph.has_common_ancestor(points.each_ref()),
         "prefixes={prefixes:?} have no common ancestor, or the token may not read both whole"
     );
     Ok(graph.select_unmerged(&points[0], &points[1]))

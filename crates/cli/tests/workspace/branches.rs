@@ -1,6 +1,7 @@
 //! `branch create`, `cherry-pick` and `undo`.
 
 mod decisions;
+mod graph;
 mod inherited;
 mod merges;
 mod reused_paths;

@@ -8,14 +8,13 @@ use std::collections::{HashMap, HashSet};
 
 use deltastore_model::api::{ChangeFilesQuery, ChangeFilesReply, TagEntry, TreeQuery, TreeReply};
 use deltastore_model::{
-    BRANCH_ORIGIN_ATTRIBUTE, ContentHash, CopySource, ErrorCode, FilePath, NestedPathFinder,
-    OperationMark, fold_path, has_conflict, is_operation_attribute,
+    BRANCH_ORIGIN_ATTRIBUTE, BranchOrigin, ContentHash, CopySource, ErrorCode, FilePath,
+    NestedPathFinder, OperationMark, fold_path, format_branch_message, has_conflict,
+    is_operation_attribute,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{
-    BranchOptions, BranchReport, BranchSource, check_tag_coverage, format_message, strip_directory,
-};
+use super::{BranchOptions, BranchReport, check_tag_coverage, strip_directory};
 use crate::{
     ChangesQuery, Client, Error, ListedFile, Progress, Result, Revision, SaveEntry, SaveRequest,
     SaveSource, Version,
@@ -31,36 +30,6 @@ const CONCURRENT_CHANGE_COUNT: usize = 4;
 
 fn refuse_request<T>(message: String) -> Result<T> {
     Err(ErrorCode::InvalidRequest.with_message(message).into())
-}
-
-fn parse_origin(text: Option<&String>) -> Option<(String, Revision)> {
-    serde_json::from_str(text?).ok()
-}
-
-/// Returns the number of the first change of `destination` up to `last_number`, and the source if that
-/// change began a branch there.
-pub(super) async fn read_first_change(
-    client: &Client,
-    destination: &str,
-    last_number: u64,
-) -> Result<Option<(u64, Option<BranchSource>)>> {
-    let before = Some(last_number + 1);
-    let (prefix, limit) = (destination.into(), Some(1));
-    let query = ChangesQuery { prefix, before, oldest_first: true, limit, ..Default::default() };
-    let Some(first) = client.find_changes(query).await?.pop() else { return Ok(None) };
-    let query = ChangeFilesQuery { prefix: destination.into(), limit, cursor: None };
-    let target = format!("/v1/changes/{}", first.number);
-    let reply: ChangeFilesReply = client.query_depot(&target, destination, &query).await?;
-    let origin = reply.versions.first().and_then(|v| v.attributes.get(BRANCH_ORIGIN_ATTRIBUTE));
-    // Only the message tells this destination from a directory above or inside it.
-    let origin = parse_origin(origin).filter(|(source, revision)| {
-        let last_line = first.message.lines().next_back().unwrap_or_default();
-        fold_path(last_line) == fold_path(&format_message(source, destination, revision))
-    });
-    Ok(Some((
-        first.number,
-        origin.map(|(directory, revision)| BranchSource { directory, revision }),
-    )))
 }
 
 pub(super) struct CopiedBranch<'a> {
@@ -82,7 +51,7 @@ impl CopiedBranch<'_> {
     }
 
     fn format_message(&self, revision: &Revision) -> String {
-        format_message(&self.source, &self.destination, revision)
+        format_branch_message(&self.source, &self.destination, revision)
     }
 
     fn compute_operation_id(&self, revision: &Revision) -> String {
@@ -101,15 +70,14 @@ impl CopiedBranch<'_> {
     /// Proposes `revision`, and returns that of the first run. With `is_fixed` they must be equal.
     async fn claim_destination(&self, revision: &Revision, is_fixed: bool) -> Result<Revision> {
         let (origin, destination) = (self.format_origin(revision), &self.destination);
-        match parse_origin(
-            self.client.claim_value(destination, ORIGIN_CLAIM, Some(&origin)).await?.as_ref(),
-        ) {
-            Some((source, claimed))
+        let claim = self.client.claim_value(destination, ORIGIN_CLAIM, Some(&origin)).await?;
+        match claim.as_deref().and_then(BranchOrigin::<Revision>::parse) {
+            Some(BranchOrigin { source, revision: claimed })
                 if source == self.source && (!is_fixed || claimed == *revision) =>
             {
                 Ok(claimed)
             }
-            Some((source, claimed)) => refuse_request(format!(
+            Some(BranchOrigin { source, revision: claimed }) => refuse_request(format!(
                 "an earlier run began destination={destination:?} from source={source:?} at \
                  {claimed}; complete it by naming that source without a revision, or choose another \
                  destination"
@@ -120,11 +88,35 @@ impl CopiedBranch<'_> {
 
     /// Returns the revision that the destination's first change recorded, if it has a change.
     pub async fn find_origin(&self) -> Result<Option<Revision>> {
-        let number = self.client.get_current_position(&self.destination).await?.number;
-        match read_first_change(self.client, &self.destination, number).await? {
-            None => Ok(None),
-            Some((_, Some(origin))) if origin.directory == self.source => Ok(Some(origin.revision)),
-            Some(_) => self.refuse_destination(),
+        let (client, destination) = (self.client, &self.destination);
+        let before = Some(client.get_current_position(destination).await?.number + 1);
+        let (prefix, limit) = (destination.clone(), Some(1));
+        let query =
+            ChangesQuery { prefix, before, oldest_first: true, limit, ..Default::default() };
+        let Some(first) = client.find_changes(query).await?.pop() else { return Ok(None) };
+        let query = ChangeFilesQuery { prefix: destination.clone(), limit, cursor: None };
+        let target = format!("/v1/changes/{}", first.number);
+        let reply: ChangeFilesReply = client.query_depot(&target, destination, &query).await?;
+        let text = reply.versions.first().and_then(|v| v.attributes.get(BRANCH_ORIGIN_ATTRIBUTE));
+        match text.and_then(|text| BranchOrigin::parse(text)) {
+            Some(origin)
+                if origin.source == self.source
+                    && origin.matches_message(&first.message, destination) =>
+            {
+                Ok(Some(origin.revision))
+            }
+            _ => self.refuse_destination(),
+        }
+    }
+
+    /// Fails if the destination contains or lies in a branch that the depot log records.
+    async fn check_nesting(&self) -> Result<()> {
+        match self.client.list_branches(&self.destination).await?.first() {
+            None => Ok(()),
+            Some(branch) => refuse_request(format!(
+                "destination={:?} contains or lies in branch={:?}; choose another",
+                self.destination, branch.destination
+            )),
         }
     }
 
@@ -294,8 +286,9 @@ impl CopiedBranch<'_> {
     /// earlier run replaces it.
     async fn begin_branch(&self, revision: &mut Revision, is_fixed: bool) -> Result<(usize, Plan)> {
         let known_claim = self.client.claim_value(&self.destination, ORIGIN_CLAIM, None).await?;
-        if known_claim.is_some() {
-            *revision = self.claim_destination(revision, is_fixed).await?;
+        match known_claim {
+            Some(_) => *revision = self.claim_destination(revision, is_fixed).await?,
+            None => self.check_nesting().await?,
         }
         // A run that is refused must leave no claim, so the checks come first.
         let (mut entries, mut purged_paths) = self.plan_entries(revision).await?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use deltastore_model::{
-    ChangeNumber, ErrorCode, FilePath, NumberQuery, PathPrefix, Result, SourceTree,
+    Branch, ChangeNumber, ErrorCode, FilePath, NumberQuery, PathPrefix, Result, SourceTree,
 };
 use deltastore_store::{MERGE_PAGE_COUNT, MergeQuery, NumberedMerge};
 use serde::{Deserialize, Serialize};
@@ -36,11 +36,42 @@ pub struct AncestryEdge {
     pub destination_number: Option<ChangeNumber>,
     /// Whether the record is that of a directory above `destination`.
     pub is_nested: bool,
+    /// Whether it is a branch that leaves out a file whose path is also a directory.
+    pub may_omit_files: bool,
+}
+
+/// What some trees descend from.
+#[derive(Default)]
+pub struct Ancestry {
+    pub edges: Vec<AncestryEdge>,
+    /// By folded path, each directory with the last number of it.
+    pub directories: BTreeMap<String, (FilePath, ChangeNumber)>,
+    /// One of `directories`, the number of the last merge into a subdirectory, and the folded path of that
+    /// within it, which ends with `/`.
+    pub subdirectory_merges: Vec<(FilePath, ChangeNumber, String)>,
 }
 
 impl AncestryEdge {
+    pub fn create_branch(
+        destination: FilePath,
+        number: ChangeNumber,
+        source: SourceTree,
+        may_omit_files: bool,
+    ) -> Self {
+        let (is_branch, destination_number, is_nested) = (true, None, false);
+        Self {
+            destination,
+            number,
+            source,
+            is_branch,
+            destination_number,
+            is_nested,
+            may_omit_files,
+        }
+    }
+
     /// Returns this edge for `directory`, which is its destination or lies below that.
-    fn narrow_to(&self, directory: &FilePath) -> Option<Self> {
+    pub fn narrow_to(&self, directory: &FilePath) -> Option<Self> {
         let depth = self.destination.as_str().matches('/').count() + 1;
         let mut source = self.source.clone();
         let suffix = directory.as_str().splitn(depth + 1, '/').nth(depth);
@@ -78,6 +109,21 @@ impl DepotEdges {
         });
         selected.filter_map(|edge| edge.narrow_to(directory)).collect()
     }
+
+    /// Returns the last merge up to `number` into each directory below `directory`; see `Ancestry`.
+    fn list_subdirectory_merges(
+        &self,
+        directory: &FilePath,
+        number: ChangeNumber,
+    ) -> impl Iterator<Item = (FilePath, ChangeNumber, String)> {
+        let start = format!("{}/", directory.get_folded());
+        let inner = (self.edges.range(start.clone()..))
+            .map_while(move |(key, edges)| Some((key.strip_prefix(&start)?, edges)));
+        inner.filter_map(move |(key, edges)| {
+            let last = edges.iter().rfind(|edge| !edge.is_branch && edge.number <= number)?;
+            Some((directory.clone(), last.number, format!("{key}/")))
+        })
+    }
 }
 
 impl DepotLog {
@@ -91,14 +137,13 @@ impl DepotLog {
         if known.number == 0 {
             let prefix = PathPrefix::from_folded(&format!("{depot}/"));
             for numbered in self.list_branches(&prefix).await? {
-                known.add_edge(AncestryEdge {
-                    destination: numbered.branch.destination,
-                    number: numbered.number,
-                    source: numbered.branch.source,
-                    is_branch: true,
-                    destination_number: None,
-                    is_nested: false,
-                });
+                let Branch { destination, source, takes_newest, .. } = numbered.branch;
+                known.add_edge(AncestryEdge::create_branch(
+                    destination,
+                    numbered.number,
+                    source,
+                    takes_newest,
+                ));
             }
         }
         while known.number < number {
@@ -118,14 +163,15 @@ impl DepotLog {
                     is_branch: false,
                     destination_number: merge.destination_number,
                     is_nested: false,
+                    may_omit_files: false,
                 });
             }
         }
         Ok(())
     }
 
-    /// Returns false if a restore has lost the source's number, or given it to another tree. The source
-    /// of an edge within one depot precedes the edge in the same log.
+    /// Returns false if a restore has lost the source's number, or given it to another tree. Within one
+    /// depot, `Catalog::list_merges` has checked that.
     async fn has_source(self: &Arc<Self>, edge: &AncestryEdge) -> Result<bool> {
         let SourceTree { directory, number, digest } = &edge.source;
         if directory.get_directory_depot() == edge.destination.get_directory_depot() {
@@ -140,30 +186,32 @@ impl DepotLog {
         }
     }
 
-    /// Returns the edges into the tree of `directory` at `number`, and those into their sources.
+    /// Returns the edges into `trees`, each a directory and a number, and those into their sources.
     pub async fn list_ancestry(
         self: &Arc<Self>,
-        directory: FilePath,
-        number: ChangeNumber,
-    ) -> Result<Vec<AncestryEdge>> {
-        let (mut depots, mut ancestry) = (BTreeMap::<String, DepotEdges>::new(), Vec::new());
-        let mut visited_numbers = BTreeMap::<String, ChangeNumber>::new();
-        let mut pending = vec![(directory, number)];
-        while let Some((directory, number)) = pending.pop() {
-            let visited_number = visited_numbers.entry(directory.get_folded().into()).or_default();
-            if number <= *visited_number {
+        mut trees: Vec<(FilePath, ChangeNumber)>,
+    ) -> Result<Ancestry> {
+        let (mut depots, mut ancestry) =
+            (BTreeMap::<String, DepotEdges>::new(), Ancestry::default());
+        while let Some((directory, number)) = trees.pop() {
+            let (key, depot) = (directory.get_folded(), directory.get_directory_depot());
+            let after = ancestry.directories.get(key).map_or(0, |(_, number)| *number);
+            if number <= after {
                 continue;
             }
-            let (depot, after) =
-                (directory.get_directory_depot(), std::mem::replace(visited_number, number));
+            ancestry.directories.insert(key.into(), (directory.clone(), number));
             let known = depots.entry(depot.into()).or_default();
             self.extend_edges(known, depot, number).await?;
             for edge in known.list_edges(&directory, [after, number]) {
                 if self.has_source(&edge).await? {
-                    pending.push((edge.source.directory.clone(), edge.source.number));
-                    ancestry.push(edge);
+                    trees.push((edge.source.directory.clone(), edge.source.number));
+                    ancestry.edges.push(edge);
                 }
             }
+        }
+        for (directory, number) in ancestry.directories.values() {
+            let known = &depots[directory.get_directory_depot()];
+            ancestry.subdirectory_merges.extend(known.list_subdirectory_merges(directory, *number));
         }
         Ok(ancestry)
     }

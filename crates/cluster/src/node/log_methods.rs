@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Node;
 use crate::api::LastNumbers;
-use crate::depot_log::{AncestryEdge, CreatedBranch, PreparedBranch};
+use crate::depot_log::{Ancestry, CreatedBranch, PreparedBranch};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 
 /// Each `depot` is folded, as `FilePath::get_depot` returns it.
@@ -101,13 +101,9 @@ impl Node {
         self.depot_log.create_branch(prepared).await
     }
 
-    /// Returns the branches and merges from which the tree of `directory` at `number` descends.
-    pub async fn list_ancestry(
-        &self,
-        directory: FilePath,
-        number: ChangeNumber,
-    ) -> Result<Vec<AncestryEdge>> {
-        self.depot_log.list_ancestry(directory, number).await
+    /// Returns the branches and merges from which `trees`, each a directory and a number, descend.
+    pub async fn list_ancestry(&self, trees: Vec<(FilePath, ChangeNumber)>) -> Result<Ancestry> {
+        self.depot_log.list_ancestry(trees).await
     }
 
     /// Returns the branches that this site knows and whose destinations have a path under `prefix`, by

@@ -7,7 +7,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::convert_time;
-use crate::{Branch, ChangeId, Name, NumberedBranch};
+use crate::{Branch, ChangeId, FilePath, Name, NumberedBranch};
 
 /// The body of `POST /v1/branches`, which needs the right to read all of `source` and to write all of
 /// `destination`. The reply is 201 and a `CreatedBranchReply`, also if that branch exists and has no
@@ -97,8 +97,8 @@ pub struct MergeRequest {
     /// If present, it must be that of the source's `DepotPosition` at `number`.
     pub digest: Option<String>,
     pub destination: String,
-    /// The tree of `destination` from which the base was chosen. Clients ignore the merge if a later
-    /// merge precedes it and gives it another base.
+    /// The tree of `destination` from which the base was chosen. If a concurrent merge precedes this
+    /// one and gives it another base, clients build the next base from both.
     pub destination_number: Option<u64>,
 }
 
@@ -127,11 +127,33 @@ pub struct AncestryEdgeDocument {
     pub is_nested: bool,
     /// See `MergeRequest`.
     pub destination_number: Option<u64>,
+    /// The tag that the branch has copied, unless that equals the tree at `source_number`. It is empty if
+    /// `source` is hidden.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub source_tag: Option<String>,
+    /// The files of `source` that the branch has left out, because their paths are also directories.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub omitted_paths: Vec<FilePath>,
+}
+
+/// From `number` on, a directory below `directory` includes another tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct SubdirectoryMergeDocument {
+    /// As `AncestryEdgeDocument` names it.
+    pub directory: String,
+    /// That of the last such merge.
+    pub number: u64,
+    /// Relative to `directory`, and ending with `/`. It is absent if `directory` is hidden.
+    pub subdirectory: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct AncestryReply {
-    /// The branches and merges into that tree, into their sources, and so on. Branches that are stored
-    /// as copies are left out.
+    /// The branches and merges into that tree, into their sources, and so on.
     pub edges: Vec<AncestryEdgeDocument>,
+    /// The branches that are stored as copies, which `edges` leaves out. 0.4.0 does not send it.
+    pub copied_branches: Option<Vec<AncestryEdgeDocument>>,
+    /// The merges into parts of those directories. The ancestry of each part has their edges.
+    #[serde(default)]
+    pub subdirectory_merges: Vec<SubdirectoryMergeDocument>,
 }

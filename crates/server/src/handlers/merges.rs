@@ -1,9 +1,12 @@
 //! Recording and finding merges of branches.
 
-use deltastore_cluster::{AncestryEdge, EntryRequest};
-use deltastore_model::api::{AncestryEdgeDocument, AncestryQuery, AncestryReply, MergeRequest};
-use deltastore_model::{BranchMerge, ChangeHeader, FilePath, NumberQuery, Result, SourceTree};
+mod ancestry;
 
+use deltastore_cluster::EntryRequest;
+use deltastore_model::api::MergeRequest;
+use deltastore_model::{BranchMerge, ChangeHeader, NumberQuery, Result, SourceTree};
+
+pub use self::ancestry::list_ancestry;
 use super::branches::{create_prefix, parse_directory};
 use crate::http::*;
 use crate::service::Call;
@@ -40,31 +43,4 @@ pub async fn resolve_merge(
     }
     let source = SourceTree { directory, number: *number, digest: change.digest };
     Ok(BranchMerge { source, destination, destination_number: *destination_number })
-}
-
-/// The edges of hidden directories are listed too, because a merge through one changes the base of the next.
-pub async fn list_ancestry(call: &mut Call) -> HandlerResult {
-    let AncestryQuery { directory, number } = call.parse_query()?;
-    let directory = parse_directory(&directory)?;
-    call.principal.check_read_all(&create_prefix(&directory))?;
-    let edges = call.service.node.list_ancestry(directory, number).await?;
-    let is_hidden = |directory: &FilePath| !call.principal.can_read_all(&create_prefix(directory));
-    let format_directory = |directory: &FilePath| match is_hidden(directory) {
-        true => {
-            let name = [b"directory ", directory.get_folded().as_bytes()].concat();
-            format!("hidden-{:.32}/", call.service.secret.mask_value(&name).to_hex())
-        }
-        false => format!("{directory}/"),
-    };
-    let describe_edge = |edge: &AncestryEdge| AncestryEdgeDocument {
-        destination: format_directory(&edge.destination),
-        number: edge.number,
-        source: format_directory(&edge.source.directory),
-        source_number: edge.source.number,
-        is_source_hidden: is_hidden(&edge.source.directory),
-        is_branch: edge.is_branch,
-        is_nested: edge.is_nested,
-        destination_number: edge.destination_number,
-    };
-    reply_json(&AncestryReply { edges: edges.iter().map(describe_edge).collect() })
 }

@@ -53,22 +53,19 @@ async fn check_rights(depot: &Depot<'_>, source: &Prefix) -> Result<String> {
     Err(ErrorCode::Forbidden.with_message(message).into())
 }
 
-/// Returns the merge bases. A merge of parts of two branches is refused, because a later merge of the
-/// whole branches would bring the same changes again.
-fn find_bases(graph: &MergeGraph, points: [&BranchPoint; 2]) -> Result<Vec<BranchPoint>> {
+/// Fails unless `points` are related. A merge of mere parts of two branches is refused.
+fn check_relation(graph: &MergeGraph, points: [&BranchPoint; 2]) -> Result<()> {
     let [source, destination] = points.map(|point| &point.directory);
     let branches =
         Vec::from_iter([source, destination].map(|d| graph.find_branch(d)).into_iter().flatten());
-    let [left, right] = points.map(std::slice::from_ref);
-    let bases = graph.find_bases(left, right);
-    let problem = if bases.is_empty() {
+    let problem = if !graph.has_common_ancestor(points) {
         "have no common ancestor; `deltastore branch list` shows the branches, and `deltastore \
          cherry-pick` applies single changes"
     } else if branches.iter().all(|branch| branch.is_nested) {
         "are only parts of branches; merge in a workspace of the whole branch, which `deltastore \
          clone --include` can keep small"
     } else {
-        return Ok(bases);
+        return Ok(());
     };
     Err(Error::NeedsDecision(format!(
         "source={source:?} and destination={destination:?} {problem}"
@@ -202,8 +199,8 @@ pub async fn merge_branch(
         return Err(Error::NeedsDecision(tree.to_string()));
     }
     let points = points.each_ref();
-    let Differences { files, has_source_changes } =
-        load_differences(depot, &graph, &find_bases(&graph, points)?, points).await?;
+    check_relation(&graph, points)?;
+    let Differences { files, has_source_changes } = load_differences(depot, &graph, points).await?;
     let request = MergeRequest {
         source: source.as_str().into(),
         number: source_position.number,

@@ -5,7 +5,9 @@ mod matching;
 
 use std::collections::HashMap;
 
-use deltastore_client::{ChangeDocument, ChangeSelector, Error, FileDifference, Result, Version};
+use deltastore_client::{
+    BranchPoint, ChangeDocument, ChangeSelector, Error, FileDifference, Result, Version,
+};
 use deltastore_model::{
     ContentHash, GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE, GIT_PREFIX_ATTRIBUTE, VersionId,
 };
@@ -110,6 +112,12 @@ async fn refuse_merge(source: &Depot<'_>, number: u64, edits: &[Edit]) -> Result
         {
             return Err(create_refusal("may be a merge in git, which its import did not record"));
         }
+    }
+    // The ancestry of a file's path has the merges into all of its directories.
+    let path = versions.first().map(|version| format!("{}/", version.path));
+    let points = [BranchPoint { directory: path.unwrap_or(source.prefix.as_str().into()), number }];
+    if source.cluster.load_merge_graph(&points).await?.is_merge(&points[0].directory, number) {
+        return Err(create_refusal("is a merge of branches"));
     }
     for merge in versions.into_iter().filter(|version| version.parents.len() > 1) {
         if is_conflict(&source.prefix.convert_versions(&fetch_parents(source, merge).await?)) {

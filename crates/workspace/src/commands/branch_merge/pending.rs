@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 
-use deltastore_client::{BranchPoint, Error, Result};
+use deltastore_client::{BranchPoint, Error, Result, SavedVersion};
 use deltastore_model::api::MergeRequest;
 use deltastore_model::fold_path;
 
@@ -24,6 +24,7 @@ use crate::plan::constraints::{check_included, check_unpinned};
 use crate::plan::merge::{MergeOptions, MergePlan, PickPolicy};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
+use crate::remote::limit_wait;
 use crate::report::{
     EditReport, MergeConflict, MergeConflictKind, MergeReport, MergeSummary, SaveReport, SyncReport,
 };
@@ -65,8 +66,8 @@ pub fn describe_pending_merge(workspace: &Workspace) -> Result<Option<MergeSumma
     Ok(Some(summarize_merge(&merge)))
 }
 
-fn format_command(merge: &PendingMerge) -> String {
-    format!("`deltastore merge {}`", quote_argument(merge.request.source.trim_end_matches('/')))
+fn format_command(request: &MergeRequest) -> String {
+    format!("`deltastore merge {}`", quote_argument(request.source.trim_end_matches('/')))
 }
 
 /// Stores `merge` with the results of the writes in `edit`.
@@ -195,7 +196,7 @@ pub async fn resolve_merged_files(
             return Err(Error::NeedsDecision(format!(
                 "path={:?} was reverted since the merge; run {} to merge it again",
                 working.file.path,
-                format_command(&merge)
+                format_command(&merge.request)
             )));
         }
         (Some(side), _) => {
@@ -257,28 +258,59 @@ fn has_arrived(merged: &MergedPath, working: &WorkingFile) -> bool {
     !merged.is_reverted && (working.has_unsaved_work() || working.get_value() == merged.value)
 }
 
-/// Fails if another merge into the destination has replaced the bases of `request`. Returns `request` for
-/// the present tree.
-async fn confirm_bases(depot: &Depot<'_>, merge: &PendingMerge) -> Result<MergeRequest> {
-    let request = merge.request.clone();
-    let number = depot.cluster.get_current_position(&request.destination).await?.number;
+/// Returns whether another merge into the destination up to `number` has replaced the base of `request`.
+async fn is_overtaken(depot: &Depot<'_>, request: &MergeRequest, number: u64) -> Result<bool> {
     let source = BranchPoint { directory: request.source.clone(), number: request.number };
     let points = [source, BranchPoint { directory: request.destination.clone(), number }];
     let numbers = [request.destination_number.unwrap_or(number), number];
-    if numbers[0] == number
-        || (depot.cluster.load_merge_graph(&points).await?).has_same_bases(
-            &points[0],
-            &request.destination,
-            numbers,
-        )
-    {
-        return Ok(MergeRequest { destination_number: Some(number), ..request });
+    if numbers[0] >= number {
+        return Ok(false);
+    }
+    let graph = depot.cluster.load_merge_graph(&points).await?;
+    Ok(!graph.has_same_bases(&points[0], &request.destination, numbers))
+}
+
+/// Returns a warning unless `request`, which `saved` has recorded, is known to have kept its base.
+pub async fn describe_overtaken_merge(
+    depot: &Depot<'_>,
+    request: &MergeRequest,
+    saved: &SavedVersion,
+) -> Option<String> {
+    let check_base = async {
+        let number = match saved.number {
+            Some(number) => number,
+            None => {
+                let change = saved.version.change.into();
+                depot.cluster.get_position(&request.destination, change).await?.number
+            }
+        };
+        is_overtaken(depot, request, number - 1).await
+    };
+    let cause = match limit_wait(check_base).await {
+        Ok(false) => return None,
+        Ok(true) => "someone has merged".into(),
+        Err(error) => format!("the check has failed ({error}) whether someone has merged"),
+    };
+    Some(format!(
+        "{cause} changes of source={:?} during this save, which can keep a change that the source has \
+         undone; run `deltastore sync` and {} again",
+        request.source,
+        format_command(request)
+    ))
+}
+
+/// Fails if another merge into the destination has replaced the base of `request`. Returns `request` for
+/// the present tree.
+async fn confirm_bases(depot: &Depot<'_>, request: &MergeRequest) -> Result<MergeRequest> {
+    let number = depot.cluster.get_current_position(&request.destination).await?.number;
+    if !is_overtaken(depot, request, number).await? {
+        return Ok(MergeRequest { destination_number: Some(number), ..request.clone() });
     }
     Err(Error::NeedsDecision(format!(
         "nothing was saved, because someone has merged changes of source={:?} since this merge; run \
          `deltastore merge --abort`, `deltastore sync` and {}",
         request.source,
-        format_command(merge)
+        format_command(request)
     )))
 }
 
@@ -292,7 +324,7 @@ pub async fn check_pending_merge(
     report: &mut SaveReport,
 ) -> Result<Option<MergeRequest>> {
     let Some(merge) = workspace.state.get_setting(setting::PENDING_MERGE)? else { return Ok(None) };
-    let command = format_command(&merge);
+    let command = format_command(&merge.request);
     if !selection.is_all() {
         let keys = unsaved.iter().map(|working| &working.key);
         return refuse_partial_merge(workspace, keys, report).map(|()| None);
@@ -332,7 +364,11 @@ pub async fn check_pending_merge(
             report.add_refusal(&file.path, &message);
         }
     }
-    if report.is_refused() { Ok(None) } else { confirm_bases(depot, &merge).await.map(Some) }
+    if report.is_refused() {
+        Ok(None)
+    } else {
+        confirm_bases(depot, &merge.request).await.map(Some)
+    }
 }
 
 /// Returns the only entry of the change that records `merge` and alters no file.

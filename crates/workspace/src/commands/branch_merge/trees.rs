@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use deltastore_client::{BranchPoint, Error, MergeGraph, Result, Tree, Version};
-use deltastore_model::{ErrorCode, FileId};
+use deltastore_client::{BranchPoint, Error, MergeGraph, Result, Tree, TreeSelector, Version};
+use deltastore_model::{BaseStep, ErrorCode, FileId, Snapshot};
 
 use crate::commands::branch_merge::matching::{Triple, match_trees};
 use crate::commands::merge::read_saved_text;
@@ -26,30 +26,6 @@ pub struct PartialTree<'a> {
     pub tree: Option<&'a Tree>,
 }
 
-/// The common ancestor of a merge. After merges that crossed, there are several, and it is their merge.
-enum BasePlan {
-    Empty,
-    Saved(BranchPoint),
-    /// A base and two sides.
-    Merged(Box<[BasePlan; 3]>),
-}
-
-impl BasePlan {
-    /// Adds the saved trees that it needs to `points`.
-    fn new(graph: &MergeGraph, bases: &[BranchPoint], points: &mut BTreeSet<BranchPoint>) -> Self {
-        points.extend(bases.iter().cloned());
-        match bases {
-            [] => Self::Empty,
-            [base] => Self::Saved(base.clone()),
-            _ => {
-                let (left, right) = bases.split_at(bases.len() - 1);
-                let parts = [&graph.find_bases(left, right)[..], left, right];
-                Self::Merged(parts.map(|bases| Self::new(graph, bases, points)).into())
-            }
-        }
-    }
-}
-
 /// By key, the newest head with content, and whether the heads conflict.
 type Files = BTreeMap<String, (Option<SavedFile>, bool)>;
 
@@ -58,8 +34,11 @@ struct LoadedTrees<'a> {
     depot: &'a Depot<'a>,
     roots: FileRoots<'a>,
     source_files: Files,
-    differences: BTreeMap<BranchPoint, (Tree, Files)>,
+    differences: BTreeMap<TreeKey<'a>, (Tree, Files)>,
 }
+
+/// A tree, and the folded subdirectory of the merged branches that it stands for.
+type TreeKey<'a> = (&'a Snapshot, &'a str);
 
 /// The files that a merge changes or that conflict.
 pub struct Differences {
@@ -68,25 +47,29 @@ pub struct Differences {
     pub has_source_changes: bool,
 }
 
-impl LoadedTrees<'_> {
-    fn convert_heads(&self, prefix: &Prefix, heads: &[Version]) -> (Option<SavedFile>, bool) {
+impl<'a> LoadedTrees<'a> {
+    fn convert_heads(
+        &self,
+        (prefix, subdirectory): (&Prefix, &str),
+        heads: &[Version],
+    ) -> (Option<SavedFile>, bool) {
         let newest = heads.iter().rfind(|head| !head.deleted).and_then(|head| {
             self.roots.add_version(head);
-            let path = prefix.get_relative_path(&head.path);
-            SavedFile::new(path, head.path.clone(), Base::from_version(head))
+            let path = [subdirectory, prefix.get_relative_path(&head.path)].concat();
+            SavedFile::new(&path, head.path.clone(), Base::from_version(head))
         });
         let value = newest.as_ref().map(|file| file.value);
         (newest, heads.iter().any(|head| FileValue::from_version(head) != value))
     }
 
-    fn find_file(&self, point: &BranchPoint, key: &str) -> Option<&(Option<SavedFile>, bool)> {
-        self.differences[point].1.get(key).or(self.source_files.get(key))
+    fn find_file(&self, tree: TreeKey<'a>, key: &str) -> Option<&(Option<SavedFile>, bool)> {
+        self.differences[&tree].1.get(key).or(self.source_files.get(key))
     }
 
-    fn get_tree(&self, point: &BranchPoint) -> PartialTree<'_> {
-        let keys = self.source_files.keys();
-        let files = keys.filter_map(|key| self.find_file(point, key)?.0.clone()).collect();
-        PartialTree { files, tree: Some(&self.differences[point].0) }
+    fn get_tree(&self, tree: TreeKey<'a>) -> PartialTree<'_> {
+        let keys = self.source_files.keys().filter(|key| key.starts_with(tree.1));
+        let files = keys.filter_map(|key| self.find_file(tree, key)?.0.clone()).collect();
+        PartialTree { files, tree: tree.1.is_empty().then_some(&self.differences[&tree].0) }
     }
 
     /// Returns the merge of one file of several bases. What conflicts equals neither side, so that the
@@ -130,22 +113,54 @@ impl LoadedTrees<'_> {
         }))
     }
 
-    async fn build_base(&self, plan: &BasePlan) -> Result<PartialTree<'_>> {
-        let plans = match plan {
-            BasePlan::Empty => return Ok(PartialTree { files: Vec::new(), tree: None }),
-            BasePlan::Saved(point) => return Ok(self.get_tree(point)),
-            BasePlan::Merged(plans) => plans,
-        };
-        let build_part = async |index: usize| Box::pin(self.build_base(&plans[index])).await;
-        let parts = [build_part(0).await?, build_part(1).await?, build_part(2).await?];
-        let (tree, triples) = (parts[1].tree, match_trees(self.depot, &self.roots, parts).await?);
-        let files = map_concurrently(triples, async |triple| self.merge_base_file(triple).await);
-        Ok(PartialTree { files: files.await?.into_iter().flatten().collect(), tree })
+    /// Returns the result of the last of `steps`, the base of `subdirectory`. `graph` names the files that
+    /// a branch has left out, which it has not deleted.
+    async fn build_base(
+        &self,
+        graph: &MergeGraph,
+        subdirectory: &'a str,
+        steps: &'a [BaseStep],
+    ) -> Result<Vec<SavedFile>> {
+        // A result is kept until its last use.
+        let (mut results, mut last_uses) = (BTreeMap::<usize, PartialTree>::new(), BTreeMap::new());
+        for (index, step) in steps.iter().enumerate() {
+            if let BaseStep::Merged(parts) = step {
+                last_uses.extend(parts.map(|part| (part, index)));
+            }
+        }
+        let omitted_paths = graph.list_omitted_paths();
+        for (index, step) in steps.iter().enumerate() {
+            let result = match step {
+                BaseStep::Empty => PartialTree { files: Vec::new(), tree: None },
+                BaseStep::Saved(snapshot) => {
+                    let mut tree = self.get_tree((snapshot, subdirectory));
+                    tree.files.retain(|file| {
+                        !omitted_paths.contains(&(snapshot.number, file.source.path.get_folded()))
+                    });
+                    tree
+                }
+                BaseStep::Merged(indexes) => {
+                    let parts = indexes.map(|part| results[&part].clone());
+                    indexes
+                        .iter()
+                        .filter(|part| last_uses[part] == index)
+                        .for_each(|part| _ = results.remove(part));
+                    let (tree, triples) =
+                        (parts[1].tree, match_trees(self.depot, &self.roots, parts).await?);
+                    let files = map_concurrently(triples, async |triple| {
+                        self.merge_base_file(triple).await
+                    });
+                    PartialTree { files: files.await?.into_iter().flatten().collect(), tree }
+                }
+            };
+            results.insert(index, result);
+        }
+        Ok(results.pop_last().map(|(_, tree)| tree.files).unwrap_or_default())
     }
 
     /// Fails if `file`, which is in the tree of `point`, has unmerged heads there.
-    fn check_heads(&self, point: &BranchPoint, file: Option<&SavedFile>) -> Result<()> {
-        match file.filter(|file| self.find_file(point, file.get_key()).is_some_and(|f| f.1)) {
+    fn check_heads(&self, point: &'a Snapshot, file: Option<&SavedFile>) -> Result<()> {
+        match file.filter(|file| self.find_file((point, ""), file.get_key()).is_some_and(|f| f.1)) {
             None => Ok(()),
             Some(file) => Err(Error::NeedsDecision(format!(
                 "nothing was merged, because path={:?} has unmerged heads; run `deltastore sync` \
@@ -158,7 +173,7 @@ impl LoadedTrees<'_> {
 
 /// Fails if one of the source's `files` has the path of the directory of another. No side can be taken for
 /// that conflict.
-fn check_source_paths(source: &BranchPoint, files: &[Triple]) -> Result<()> {
+fn check_source_paths(source: &Snapshot, files: &[Triple]) -> Result<()> {
     let keys = BTreeSet::from_iter(files.iter().filter_map(|[.., f]| Some(f.as_ref()?.get_key())));
     match keys.iter().flat_map(|key| list_directories(key)).find(|key| keys.contains(key)) {
         None => Ok(()),
@@ -170,56 +185,79 @@ fn check_source_paths(source: &BranchPoint, files: &[Triple]) -> Result<()> {
     }
 }
 
-async fn open_tree(depot: &Depot<'_>, graph: &MergeGraph, point: &BranchPoint) -> Result<Tree> {
-    let tree = depot.cluster.open_tree(&point.directory, &graph.get_selector(point)).await?;
+async fn open_tree(depot: &Depot<'_>, snapshot: &Snapshot) -> Result<Tree> {
+    let (cluster, directory) = (depot.cluster, &snapshot.directory);
+    let mut tree = cluster.open_tree(directory, &TreeSelector::Number(snapshot.number)).await?;
     if tree.is_partial {
-        let message = format!("the merge needs all of directory={:?}", point.directory);
+        let message = format!("the merge needs all of directory={directory:?}");
         return Err(ErrorCode::Forbidden.with_message(message).into());
+    }
+    let (prefix, mut groups) = (Prefix::parse(directory)?, BTreeMap::<_, Vec<_>>::new());
+    for (key, file) in &snapshot.older_files {
+        let revision = file.tag.as_ref().ok_or(file.number);
+        groups.entry(revision).or_default().push(prefix.get_key_path(key)?);
+    }
+    for (revision, paths) in groups {
+        let source = match revision {
+            Ok(name) => cluster.open_tree(directory, &TreeSelector::Tag(name.clone())).await?,
+            Err(number) => Tree::at_number(directory, number),
+        };
+        let files = cluster.get_tree_files(&source, &paths).await?.into_iter();
+        tree.overrides.extend(files.map(|file| (file.path.get_folded().into(), file)));
     }
     Ok(tree)
 }
 
-/// Returns the files to merge from `source` into `destination`, whose merge bases are `bases`.
-pub async fn load_differences<'a>(
-    depot: &'a Depot<'a>,
+/// Returns the files to merge from the first of `points` into the second.
+pub async fn load_differences(
+    depot: &Depot<'_>,
     graph: &MergeGraph,
-    bases: &[BranchPoint],
-    [source, destination]: [&BranchPoint; 2],
+    points: [&BranchPoint; 2],
 ) -> Result<Differences> {
-    let mut points = BTreeSet::from([destination.clone()]);
-    let plan = BasePlan::new(graph, bases, &mut points);
-    points.remove(source);
-    if points.iter().any(|point| graph.is_hidden(&point.directory)) {
-        let message = "both branches descend from one that the token may not read whole; ask \
-                       someone who may to merge them";
-        return Err(ErrorCode::Forbidden.with_message(message).into());
+    let plan = graph.plan_base(points)?;
+    let [source, destination] =
+        &points.map(|point| Snapshot::at_number(&point.directory, point.number));
+    let mut keys = BTreeSet::from([(destination, "")]);
+    for (subdirectory, steps) in &plan {
+        keys.extend(steps.iter().filter_map(|step| match step {
+            BaseStep::Saved(snapshot) => Some((snapshot, subdirectory.as_str())),
+            _ => None,
+        }));
     }
-    let source_tree = open_tree(depot, graph, source).await?;
-    let compare_tree = async |point: BranchPoint| {
-        let tree = open_tree(depot, graph, &point).await?;
-        let files = depot.cluster.compare_directories(&source_tree, &tree, !graph.has_copies());
-        Ok((files.await?, point, tree))
+    keys.remove(&(source, ""));
+    let source_tree = open_tree(depot, source).await?;
+    let compare_tree = async |(snapshot, subdirectory)| {
+        let tree = open_tree(depot, snapshot).await?;
+        let from =
+            Tree { prefix: format!("{}{subdirectory}", source.directory), ..source_tree.clone() };
+        let files = depot.cluster.compare_directories(&from, &tree, !graph.has_copies()).await?;
+        Ok((files, (snapshot, subdirectory), tree))
     };
-    let compared = map_concurrently(points, compare_tree).await?;
+    let compared = map_concurrently(keys, compare_tree).await?;
     let mut trees = LoadedTrees {
         depot,
         roots: FileRoots::new(depot.cluster),
         source_files: Files::new(),
-        differences: [(source.clone(), (source_tree, Files::new()))].into(),
+        differences: [((source, ""), (source_tree, Files::new()))].into(),
     };
     let source_prefix = Prefix::parse(&source.directory)?;
-    for (differences, point, tree) in compared {
-        let (prefix, mut files) = (Prefix::parse(&point.directory)?, Files::new());
+    for (differences, (snapshot, subdirectory), tree) in compared {
+        let (prefix, mut files) = (Prefix::parse(&snapshot.directory)?, Files::new());
         for file in differences {
-            let to_key = file.to.first().map(|head| prefix.get_key(&head.path));
+            let to_key =
+                file.to.first().map(|head| subdirectory.to_owned() + &prefix.get_key(&head.path));
             let key = to_key.unwrap_or_else(|| source_prefix.get_key(&file.path));
-            files.insert(key.clone(), trees.convert_heads(&prefix, &file.to));
-            trees.source_files.insert(key, trees.convert_heads(&source_prefix, &file.from));
+            files.insert(key.clone(), trees.convert_heads((&prefix, subdirectory), &file.to));
+            trees.source_files.insert(key, trees.convert_heads((&source_prefix, ""), &file.from));
         }
-        trees.differences.insert(point, (tree, files));
+        trees.differences.insert((snapshot, subdirectory), (tree, files));
     }
-    let sides =
-        [trees.build_base(&plan).await?, trees.get_tree(destination), trees.get_tree(source)];
+    let mut base = PartialTree { files: Vec::new(), tree: None };
+    for (subdirectory, steps) in &plan {
+        base.files.retain(|file| !file.get_key().starts_with(subdirectory));
+        base.files.extend(trees.build_base(graph, subdirectory, steps).await?);
+    }
+    let sides = [base, trees.get_tree((destination, "")), trees.get_tree((source, ""))];
     let mut files = match_trees(depot, &trees.roots, sides).await?;
     let get_entry = |file: &Option<SavedFile>| file.as_ref().map(SavedFile::to_entry);
     files.retain(|[base, _, theirs]| get_entry(base) != get_entry(theirs));

@@ -14,7 +14,7 @@ use deltastore_model::limits::RELEASE_COUNT_MAX;
 use deltastore_model::{CopySource, ErrorCode, LockRequestId, fold_path};
 use futures::{StreamExt, stream};
 
-use crate::commands::branch_merge::pending::is_placeholder;
+use crate::commands::branch_merge::pending::{describe_overtaken_merge, is_placeholder};
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::gate::admit_save;
 use crate::commands::held_locks::create_lock_refusal;
@@ -268,6 +268,9 @@ pub async fn record_versions(
     if workspace.state.get_setting(setting::PENDING_MERGE)?.is_some_and(|m| save.records_merge(&m))
     {
         update.remove_setting(setting::PENDING_MERGE);
+    }
+    if let (Some(merge), Some(saved)) = (&save.merge, versions.first()) {
+        workspace.warnings.extend(describe_overtaken_merge(depot, merge, saved).await);
     }
     report.merged_branch = save.merge.as_ref().map(|merge| merge.source.clone());
     let reopened = workspace.state.get_or_default(setting::REOPENED_KEYS)?;

@@ -1,0 +1,242 @@
+//! The branches and merges behind some trees. See journal/decisions/branch-merges.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use deltastore_model::api::{
+    AncestryEdgeDocument, AncestryQuery, AncestryReply, SubdirectoryMergeDocument,
+};
+use deltastore_model::{BaseStep, ErrorCode, fold_path};
+use futures::future::try_join_all;
+
+use super::graph::{Graph, NodeIndex, TagTrees};
+use crate::{ChangesQuery, Client, Error, Result, ignore_error};
+
+/// The tree of a directory at a number of its depot.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BranchPoint {
+    /// It ends with `/`.
+    pub directory: String,
+    pub number: u64,
+}
+
+impl BranchPoint {
+    pub fn join_directory(&self, subdirectory: &str) -> Self {
+        Self { directory: [&self.directory, subdirectory].concat(), number: self.number }
+    }
+}
+
+/// By subdirectory, the steps whose last builds the base there. The first subdirectory is empty, and each
+/// further one replaces a part of the earlier ones.
+pub type BasePlan = BTreeMap<String, Vec<BaseStep>>;
+
+#[derive(Debug, Default)]
+pub struct MergeGraph {
+    graph: Graph,
+    /// By folded subdirectory, the graphs of those into which only one side has a merge.
+    subdirectory_graphs: BTreeMap<String, Graph>,
+    /// Whether the token may not read something that only one side has, and that may change the base.
+    has_hidden_parts: bool,
+    has_copies: bool,
+}
+
+impl FromIterator<AncestryEdgeDocument> for MergeGraph {
+    fn from_iter<I: IntoIterator<Item = AncestryEdgeDocument>>(edges: I) -> Self {
+        Self { graph: Graph::new(&Vec::from_iter(edges), &TagTrees::new(), []), ..Self::default() }
+    }
+}
+
+impl Graph {
+    fn find_side(&self, point: &BranchPoint) -> Vec<NodeIndex> {
+        Vec::from_iter(self.find_node(&fold_path(&point.directory), point.number))
+    }
+
+    fn list_all_edges(&self) -> impl Iterator<Item = &AncestryEdgeDocument> {
+        self.nodes.iter().filter_map(|node| Some(&node.edge.as_ref()?.0))
+    }
+}
+
+impl MergeGraph {
+    fn list_graphs(&self) -> impl Iterator<Item = (&str, &Graph)> {
+        let others = self.subdirectory_graphs.iter().map(|(key, graph)| (key.as_str(), graph));
+        [("", &self.graph)].into_iter().chain(others)
+    }
+
+    pub fn has_common_ancestor(&self, points: [&BranchPoint; 2]) -> bool {
+        let [left, right] = points.map(|point| self.graph.find_side(point));
+        !self.graph.compare_sides([&left, &right], &[]).bases.is_empty()
+    }
+
+    /// Fails if the token may not read a tree that the base of `points` needs.
+    pub fn plan_base(&self, points: [&BranchPoint; 2]) -> Result<BasePlan> {
+        let (mut plan, mut is_hidden) = (BasePlan::new(), self.has_hidden_parts);
+        for (subdirectory, graph) in self.list_graphs() {
+            let [left, right] = points.map(|p| graph.find_side(&p.join_directory(subdirectory)));
+            let steps = graph.plan_base([&left, &right]);
+            let edges = graph.list_all_edges().filter(|edge| edge.is_source_hidden);
+            let hidden = BTreeSet::from_iter(edges.map(|edge| &edge.source));
+            is_hidden |= (steps.iter()).any(
+                |step| matches!(step, BaseStep::Saved(tree) if hidden.contains(&tree.directory)),
+            );
+            plan.insert(subdirectory.into(), steps);
+        }
+        if is_hidden {
+            let message = "the base of the merge depends on a branch that the token may not read \
+                           whole; ask someone who may to merge";
+            return Err(ErrorCode::Forbidden.with_message(message).into());
+        }
+        Ok(plan)
+    }
+
+    /// Returns whether a merge of `source` into `destination` has the same base at both `numbers`.
+    pub fn has_same_bases(
+        &self,
+        source: &BranchPoint,
+        destination: &str,
+        numbers: [u64; 2],
+    ) -> bool {
+        let [earlier, later] = numbers.map(|number| {
+            self.plan_base([source, &BranchPoint { directory: destination.into(), number }]).ok()
+        });
+        earlier == later
+    }
+
+    /// Returns the edge that created `directory`, or else a branch that contains it.
+    pub fn find_branch(&self, directory: &str) -> Option<&AncestryEdgeDocument> {
+        Some(&self.graph.find_branch(&fold_path(directory))?.0)
+    }
+
+    /// Returns whether the change `number` recorded a merge into `directory`, or into one above it.
+    pub fn is_merge(&self, directory: &str, number: u64) -> bool {
+        let index = self.graph.find_node(&fold_path(directory), number);
+        let edge = index.and_then(|index| self.graph.nodes[index].edge.as_ref());
+        edge.is_some_and(|(edge, _)| edge.number == number && !edge.is_branch)
+    }
+
+    /// Returns whether a branch was stored as copies, and so has other file ids than its source.
+    pub fn has_copies(&self) -> bool {
+        self.has_copies
+    }
+
+    /// Returns the files that branches have left out, each as the number of its tree and its folded path.
+    pub fn list_omitted_paths(&self) -> BTreeSet<(u64, &str)> {
+        let edges = self.list_graphs().flat_map(|(_, graph)| graph.list_all_edges());
+        let paths =
+            edges.map(|e| e.omitted_paths.iter().map(|p| (e.source_number, p.get_folded())));
+        paths.flatten().collect()
+    }
+
+    /// Selects the changes of `source` after the last number that `destination` contains wholly. The
+    /// creation of a branch counts only if `destination` lacks what it inherits.
+    pub fn select_unmerged(&self, source: &BranchPoint, destination: &BranchPoint) -> ChangesQuery {
+        let ancestors = self.graph.collect_ancestors(&self.graph.find_side(destination));
+        let key = fold_path(&source.directory);
+        let branch = self.graph.find_branch(&key).filter(|(_, index)| ancestors.contains(index));
+        ChangesQuery {
+            prefix: source.directory.clone(),
+            after: self.graph.find_last_number(&ancestors, &key).or(branch.map(|b| b.0.number)),
+            before: Some(source.number + 1),
+            ..ChangesQuery::default()
+        }
+    }
+}
+
+/// What the cluster has recorded behind some trees.
+#[derive(Default)]
+struct Ancestry {
+    edges: Vec<AncestryEdgeDocument>,
+    tags: TagTrees,
+    subdirectory_merges: Vec<SubdirectoryMergeDocument>,
+    has_copies: bool,
+}
+
+impl Ancestry {
+    /// Returns the graph behind `points`, and the subdirectories whose merges not all of them have. `None`
+    /// stands for a hidden one, and for a tag of a hidden directory that has further edges.
+    fn build_graph(&self, points: &[BranchPoint]) -> (Graph, Vec<Option<String>>) {
+        let create_point =
+            |directory: &str, number| BranchPoint { directory: directory.into(), number };
+        let merges = (self.subdirectory_merges.iter()).map(|merge| {
+            (create_point(&merge.directory, merge.number), merge.subdirectory.clone())
+        });
+        let hidden_tags = (self.edges.iter())
+            .filter(|edge| edge.is_source_hidden && edge.source_tag.is_some())
+            .filter(|tag| {
+                let mut others = self.edges.iter().filter(|edge| edge != tag);
+                others.any(|edge| [&edge.source, &edge.destination].contains(&&tag.source))
+            })
+            .map(|edge| (create_point(&edge.destination, edge.number), None));
+        let mut parts = Vec::from_iter(merges.chain(hidden_tags));
+        let graph =
+            Graph::new(&self.edges, &self.tags, points.iter().chain(parts.iter().map(|p| &p.0)));
+        let sides =
+            Vec::from_iter(points.iter().map(|p| graph.collect_ancestors(&graph.find_side(p))));
+        parts.retain(|(point, _)| {
+            graph
+                .find_side(point)
+                .iter()
+                .any(|index| !sides.iter().all(|side| side.contains(index)))
+        });
+        (graph, parts.into_iter().map(|(_, subdirectory)| subdirectory).collect())
+    }
+}
+
+impl Client {
+    /// Leaves out those of `points` that the token may not read whole.
+    async fn fetch_ancestry(&self, points: &[BranchPoint]) -> Result<Ancestry> {
+        let (mut ancestry, mut pending) = (Ancestry::default(), points.to_vec());
+        let fetch_reply = |BranchPoint { directory, number }: BranchPoint| async move {
+            let query = AncestryQuery { directory, number };
+            let reply = self.query_depot("/v1/ancestry", &query.directory, &query).await;
+            ignore_error::<AncestryReply>(reply, ErrorCode::Forbidden)
+        };
+        while !pending.is_empty() {
+            let replies = try_join_all(std::mem::take(&mut pending).into_iter().map(fetch_reply));
+            let mut new_tags = BTreeMap::new();
+            for reply in replies.await?.into_iter().flatten() {
+                let copies = reply.copied_branches.ok_or_else(|| {
+                    let message = "the node runs a release that omits copied branches from the \
+                                   ancestry; finish the cluster's upgrade";
+                    Error::NeedsDecision(message.into())
+                })?;
+                for edge in copies.iter().filter(|edge| !edge.is_source_hidden) {
+                    let id = edge.source_tag.clone().map(|name| (fold_path(&edge.source), name));
+                    let id = id.filter(|id| !ancestry.tags.contains_key(id));
+                    new_tags.extend(id.map(|id| (id, (edge.source.clone(), edge.source_number))));
+                }
+                ancestry.has_copies |= !copies.is_empty();
+                ancestry.edges.extend(reply.edges.into_iter().chain(copies));
+                ancestry.subdirectory_merges.extend(reply.subdirectory_merges);
+            }
+            let loads = (new_tags.iter()).map(|((_, name), (directory, number))| {
+                self.load_tag_tree(directory, name, *number)
+            });
+            let tags = try_join_all(loads).await?;
+            for ((id, (directory, number)), tag) in new_tags.into_iter().zip(tags) {
+                let point = BranchPoint { directory, number: tag.tree.number };
+                pending.extend((point.number > number).then_some(point));
+                ancestry.tags.insert(id, tag);
+            }
+        }
+        Ok(ancestry)
+    }
+
+    /// Returns the graph behind those of `points` that the token may read whole.
+    pub async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph> {
+        let (mut merged, mut pending) = (MergeGraph::default(), BTreeSet::from([String::new()]));
+        // A subdirectory sorts after the directory that names it, so none is loaded twice.
+        while let Some(key) = pending.pop_first() {
+            let points = Vec::from_iter(points.iter().map(|point| point.join_directory(&key)));
+            let ancestry = self.fetch_ancestry(&points).await?;
+            let (graph, subdirectories) = ancestry.build_graph(&points);
+            merged.has_copies |= ancestry.has_copies;
+            merged.has_hidden_parts |= subdirectories.contains(&None);
+            pending
+                .extend(subdirectories.iter().flatten().map(|name| key.clone() + &fold_path(name)));
+            match key.is_empty() {
+                true => merged.graph = graph,
+                false => _ = merged.subdirectory_graphs.insert(key, graph),
+            }
+        }
+        Ok(merged)
+    }
+}
