@@ -72,8 +72,14 @@ impl ContentStore {
         let (blob, encoding) = (received.blob.clone(), received.encoding);
         let base = parent.map(|chain| Base { chain, link_index: 0 });
         let content = Content { hash, size: encoding.get_target_size() };
-        let staged =
-            StagedEncoding { base, blob, encoding, is_verified: true, is_from_client: false };
+        let staged = StagedEncoding {
+            base,
+            blob,
+            encoding,
+            is_verified: true,
+            is_from_client: false,
+            lowers_rank: false,
+        };
         let work_bytes_max = compute_work_limit(content.size);
         let is_plain = content.size <= CONTENT_BYTES_MAX
             && staged

@@ -165,8 +165,14 @@ impl ContentStore {
         let (base, encoding) =
             (received.base.map(|_| Base { chain: &chain, link_index: 0 }), received.encoding);
         let (blob, epoch) = (received.blob.clone(), chain.epoch);
-        let staged =
-            StagedEncoding { base, blob, encoding, is_verified: false, is_from_client: false };
+        let staged = StagedEncoding {
+            base,
+            blob,
+            encoding,
+            is_verified: false,
+            is_from_client: false,
+            lowers_rank: false,
+        };
         if let Some(base) = base
             && (!staged.fits_on_base() || !is_work_known && !is_within_work_limits(&staged, base)?)
         {

@@ -180,7 +180,14 @@ impl ContentStore {
         let target = create_target(request, source, assumed_hash, &self.caches)?;
         let (blob, is_verified) = (received.blob.clone(), assumed_hash.is_none());
         let is_from_client = origin == Origin::Client;
-        let staged = StagedEncoding { base, blob, encoding, is_verified, is_from_client };
+        let staged = StagedEncoding {
+            base,
+            blob,
+            encoding,
+            is_verified,
+            is_from_client,
+            lowers_rank: false,
+        };
         let is_final = origin != Origin::Client || base.is_none() || is_token_delta;
         Ok((target, is_kept.then_some(ReceivedEncoding { staged, is_final, origin })))
     }

@@ -1,7 +1,8 @@
 //! Purges contents: stores their dependants on other bases, and replaces them with tombstones.
 //!
-//! The new base is a link of the dependant's own chain, so no chain gets deeper and no cycle can
-//! form. The tombstones follow the new records in the log, so a crash cannot keep only the former.
+//! The new base is a link of the dependant's own chain, or another dependant, whose rank is lowered
+//! for that. So no chain gets deeper than its rank and no cycle can form. The tombstones follow the new
+//! records in the log, so a crash cannot keep only the former.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -11,7 +12,8 @@ use deltastore_model::{ContentHash, StorageKey};
 use super::ContentStore;
 use super::chain::{ATTEMPT_COUNT_MAX, StoredChain, create_contention_error};
 use super::record::{ContentId, Entry, LogRecord, TOMBSTONE_TAG};
-use super::staging::{Base, Precondition, Target};
+use super::repair::is_valid_base;
+use super::staging::{Base, Precondition, StagedEncoding, Target};
 use crate::{Result, StoreError};
 
 type Ids = BTreeSet<ContentId>;
@@ -50,6 +52,7 @@ impl ContentStore {
             }
             drop(writer);
             let has_siblings = dependants.len() > 1;
+            let mut shared_base = None;
             for hash in dependants {
                 // One dependant grows by about what the erasure releases, but several may each do so.
                 if has_siblings
@@ -57,7 +60,12 @@ impl ContentStore {
                 {
                     return Err(StoreError::Full);
                 }
-                match self.use_chain(key, hash, |chain| self.rebase_content(chain, &ids)) {
+                let rebase = |chain: &StoredChain| {
+                    self.rebase_content(chain, &ids, has_siblings, shared_base)
+                };
+                match self.use_chain(key, hash, rebase) {
+                    Ok(true) => {}
+                    Ok(false) => shared_base = Some(hash),
                     // The dependant may need none of the damaged bytes. Its next attempt avoids them.
                     Err(StoreError::Corrupt(_)) => match self.verify_stored(key, hash) {
                         Err(StoreError::Corrupt(_)) => _ = damaged_hashes.insert(hash),
@@ -65,7 +73,7 @@ impl ContentStore {
                         Err(error) => return Err(error),
                     },
                     Err(StoreError::NotFound) => {}
-                    result => result?,
+                    Err(error) => return Err(error),
                 }
             }
         }
@@ -82,18 +90,27 @@ impl ContentStore {
         Ok(!self.storage.index.scan(&[TOMBSTONE_TAG], Some(&[TOMBSTONE_TAG + 1]), 1)?.is_empty())
     }
 
-    /// Returns the contents outside `ids` whose bases are in `ids`.
+    /// Returns the contents outside `ids` whose bases are in `ids`, in insertion order.
     fn list_dependants(&self, key: StorageKey, ids: &Ids) -> Result<Vec<ContentHash>> {
         let is_dependant = |entry: &Entry| {
             !ids.contains(&entry.id) && entry.get_base_id().is_some_and(|id| ids.contains(&id))
         };
-        let entries = self.storage.list_entries(key)?.into_iter().filter(is_dependant);
-        Ok(entries.map(|entry| entry.get_content().hash).collect())
+        let mut entries = self.storage.list_entries(key)?;
+        entries.retain(is_dependant);
+        entries.sort_by_key(|entry| entry.header.ordinal);
+        Ok(entries.iter().map(|entry| entry.get_content().hash).collect())
     }
 
-    /// Stores the content of `chain` on its nearest intact link outside `ids`, or as a snapshot. If
-    /// the store changes meanwhile, the caller finds the content among the dependants again.
-    fn rebase_content(&self, chain: &StoredChain, ids: &Ids) -> Result<()> {
+    /// Stores the content of `chain` on `shared_base` and returns true, or else on its nearest intact link
+    /// outside `ids`, or as a snapshot. If the store changes meanwhile, the caller finds the content
+    /// among the dependants again.
+    fn rebase_content(
+        &self,
+        chain: &StoredChain,
+        ids: &Ids,
+        has_siblings: bool,
+        shared_base: Option<ContentHash>,
+    ) -> Result<bool> {
         let entry = &chain.entries[0];
         let source = self.open_link_content(chain, 0)?;
         let (id, content, work_bytes_max) = (entry.id, entry.get_content(), u64::MAX);
@@ -103,10 +120,31 @@ impl ContentStore {
             let links = &chain.entries[base.link_index..];
             !ids.contains(&links[0].id) && !links.iter().any(|link| self.damage.contains(link.id))
         });
-        let (staged, _) = self.encode_target(&target, base, &self.get_encode_options())?;
-        self.rewritten_bytes.fetch_add(staged.blob.get_length(), Ordering::Relaxed);
-        let previous = Some(entry.get_index_value());
-        let precondition = Precondition { epoch: chain.epoch, previous };
-        self.publish_encoding(&target, staged, precondition, false).map(drop)
+        let options = &self.get_encode_options();
+        let publish = |staged: StagedEncoding| {
+            self.rewritten_bytes.fetch_add(staged.blob.get_length(), Ordering::Relaxed);
+            let previous = Some(entry.get_index_value());
+            let precondition = Precondition { epoch: chain.epoch, previous };
+            self.publish_encoding(&target, staged, precondition, false)
+        };
+        let (staged, _) = self.encode_target(&target, base, options)?;
+        let publish_on_sibling = |sibling: &StoredChain| {
+            if !is_valid_base(entry, sibling)
+                || self.has_damaged_link(sibling)
+                || sibling.entries.iter().any(|link| ids.contains(&link.id))
+            {
+                return Ok(false);
+            }
+            let base = Some(Base { chain: sibling, link_index: 0 });
+            let (delta, _) = self.encode_target(&target, base, options)?;
+            let is_useful = delta.blob.get_length() <= staged.blob.get_length() / 2;
+            if is_useful && delta.fits_on_base() { publish(delta).map(|_| true) } else { Ok(false) }
+        };
+        match shared_base.map(|hash| self.use_chain(id.key, hash, publish_on_sibling)) {
+            None | Some(Ok(false) | Err(StoreError::Corrupt(_) | StoreError::NotFound)) => {
+                publish(StagedEncoding { lowers_rank: has_siblings, ..staged }).map(|_| false)
+            }
+            Some(result) => result,
+        }
     }
 }

@@ -21,7 +21,7 @@ pub enum DamagedBase {
 }
 
 /// Returns whether the content of `entry` may be stored again as a delta on the first link of `chain`.
-fn is_valid_base(entry: &Entry, chain: &StoredChain) -> bool {
+pub(super) fn is_valid_base(entry: &Entry, chain: &StoredChain) -> bool {
     let (header, base) = (&entry.header, &chain.entries[0]);
     let has_smaller_rank = header.flags.has_strict_rank
         && base.header.rank < header.rank

@@ -71,6 +71,8 @@ pub struct StagedEncoding<'a> {
     pub is_verified: bool,
     /// Whether these very bytes came from a client.
     pub is_from_client: bool,
+    /// Whether a stored content takes the rank that a new one would have on `base`, if that is lower.
+    pub lowers_rank: bool,
 }
 
 impl StagedEncoding<'_> {
@@ -115,9 +117,13 @@ impl StagedEncoding<'_> {
 
     /// Returns the rank of the record that replaces `previous`, and whether that rank is strict.
     fn get_rank(&self, previous: Option<IndexValue>) -> (u8, bool) {
+        let new_rank = self.base.map_or(0, |base| base.chain.get_rank(base.link_index) + 1);
         match previous {
-            None => (self.base.map_or(0, |base| base.chain.get_rank(base.link_index) + 1), true),
-            Some(IndexValue::Stored { header, .. }) => (header.rank, header.flags.has_strict_rank),
+            None => (new_rank, true),
+            Some(IndexValue::Stored { header, .. }) => {
+                let rank = if self.lowers_rank { header.rank.min(new_rank) } else { header.rank };
+                (rank, header.flags.has_strict_rank)
+            }
             Some(IndexValue::MissingBase { .. }) => (0, true),
         }
     }
@@ -157,7 +163,14 @@ impl ContentStore {
         let blob = writer.spool.finish()?;
         let encoding = Arc::new(Encoding::open(Arc::new(blob.clone()))?);
         Ok((
-            StagedEncoding { base, blob, encoding, is_verified: false, is_from_client: false },
+            StagedEncoding {
+                base,
+                blob,
+                encoding,
+                is_verified: false,
+                is_from_client: false,
+                lowers_rank: false,
+            },
             result,
         ))
     }
@@ -234,7 +247,8 @@ impl ContentStore {
         let (copy, ()) = self.stage_encoding(staged.base, copy_blob)?;
         copy.encoding.verify_checksums()?;
         let attachment = copy.blob.take_attachment();
-        Ok((StagedEncoding { is_verified: staged.is_verified, ..copy }, attachment))
+        let StagedEncoding { is_verified, lowers_rank, .. } = staged;
+        Ok((StagedEncoding { is_verified, lowers_rank, ..copy }, attachment))
     }
 
     /// Verifies and stores `staged`. Returns false, and stores nothing, if `precondition` no longer

@@ -144,11 +144,14 @@ fn small_contents_are_dropped_from_a_disk_without_space() {
 
 #[test]
 fn purge_of_a_shared_base_leaves_the_reserve_of_the_catalog() {
-    let store = create_full_store(0, 1_000, 2 * RESERVED_BYTES);
-    let base = create_content(100, 20_000);
+    let store = create_full_store(0, 1_000, 0);
+    let base = create_content(100, 8 * 20_000);
+    store.disk.set_capacity(None);
     store.insert_raw(None, &base);
-    let copies = Vec::from_iter((0..50).map(|index| [&base[..], &[index]].concat()));
+    // They have no bytes in common, so each becomes a snapshot.
+    let copies = Vec::from_iter(base.chunks(20_000).map(<[u8]>::to_vec));
     copies.iter().for_each(|copy| drop(store.insert_raw(Some(&base), copy)));
+    store.disk.set_capacity(Some(store.disk.get_used_bytes() + RESERVED_BYTES / 8 * 5));
     let purge = || store.purge_contents(KEY, &[compute_hash(&base)]);
     for _ in 0..3 {
         assert!(matches!(purge(), Err(StoreError::Full)));

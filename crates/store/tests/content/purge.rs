@@ -191,3 +191,32 @@ fn scrub_replaces_a_damaged_tombstone_once() {
     let result = store.insert(create_raw_request(KEY, None, &purged));
     assert!(matches!(result, Err(StoreError::Purged)), "{result:?}");
 }
+
+#[test]
+fn dependants_of_a_purged_base_share_one_snapshot_within_the_depth_limit() {
+    for size in [20_000, 100_000] {
+        let (mut store, rng) = (Fixture::new(), &mut Rng::with_seed(1));
+        let (base, mut versions) = (create_random_bytes(rng, size), Vec::new());
+        store.insert_raw(None, &base);
+        for depth in [16, 1, 16, 3, 1, 1, 1, 1] {
+            let mut parent = base.clone();
+            for _ in 0..depth {
+                versions.push(edit_bytes(rng, &parent, 20));
+                store.insert_raw(Some(&parent), versions.last().unwrap());
+                parent = versions.last().unwrap().clone();
+            }
+        }
+        let initial_bytes = store.get_content_bytes();
+        // The second purge takes the snapshot that the first has made.
+        for purged in [base, versions.remove(0)] {
+            purge_and_erase(&store, &[&purged]).unwrap();
+            assert!(store.get_content_bytes() < initial_bytes * 11 / 10, "size={size}");
+            store.rebuild_index();
+            store.assert_readable(KEY, &versions);
+            for info in store.list_contents(KEY).unwrap() {
+                let rank = store.get_info(KEY, info.content.hash).unwrap().unwrap().depth;
+                assert!(info.depth <= rank && rank <= 16, "depth={} rank={rank}", info.depth);
+            }
+        }
+    }
+}
