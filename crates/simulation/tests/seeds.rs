@@ -9,13 +9,16 @@ use deltastore_simulation::{
 fn random_seeds_violate_no_promise() {
     let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
     let (mut violations, mut save_count, mut erasure_count) = (Vec::new(), 0, 0);
+    let mut decoded_count = 0;
     run_seeds(0..300, thread_count, |seed, report| {
         violations.extend(report.violation.map(|violation| format!("seed {seed}: {violation}")));
         save_count += report.counters.get("saves acknowledged").unwrap_or(&0);
+        decoded_count += report.counters.get("covered contents decoded").unwrap_or(&0);
         erasure_count += report.counters.get("nodes erased at every site at once").unwrap_or(&0);
     });
     assert_eq!(violations, [""; 0]);
     assert!(save_count > 3000, "save_count={save_count}: the clients hardly ran");
+    assert!(decoded_count > 10_000, "decoded_count={decoded_count}: few checks found coverage");
     assert!(erasure_count > 10, "erasure_count={erasure_count}: few runs depended on parity");
 }
 

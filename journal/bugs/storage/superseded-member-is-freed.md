@@ -10,6 +10,8 @@
   Each disk with such bytes sends one request a second to each node of its site. A parity batch may cause one sync at each source. A save or a read has no new step.
 - **Test.** `parity::retention` in the simulation's scenarios, and `retention` in the store's tests. Every random seed now runs `check_coverage`, which decodes what the status calls covered from copies of the synced files.
 
+Without the retention and the source's sync, which on synced files is the behaviour of 0.4.0, the check fails in 14 of the first 150 seeds. With them, 2,000 new seeds pass.
+
 The new check failed on the first versions of the fix:
 
 | seeds | cause | fix |
