@@ -68,8 +68,8 @@ impl Request for ConfirmBranch {
 /// Returns those of `partitions` that are ready, and their branches with a path under `prefix`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListBranches {
-    partitions: Vec<Partition>,
-    prefix: PathPrefix,
+    pub(super) partitions: Vec<Partition>,
+    pub(super) prefix: PathPrefix,
 }
 
 impl Request for ListBranches {

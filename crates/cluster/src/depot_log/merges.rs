@@ -10,6 +10,7 @@ use deltastore_store::{MERGE_PAGE_COUNT, MergeQuery, NumberedMerge};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::branches::ListBranches;
 use super::state::DepotLog;
 use crate::rpc::{Failure, Outcome, REQUEST_TIMEOUT, Request, View, retry_until};
 
@@ -82,7 +83,7 @@ impl AncestryEdge {
     }
 }
 
-/// The branches of one depot, and its merges up to `number`.
+/// The branches and merges of one depot up to `number`.
 #[derive(Default)]
 struct DepotEdges {
     number: ChangeNumber,
@@ -134,9 +135,27 @@ impl DepotLog {
         depot: &str,
         number: ChangeNumber,
     ) -> Result<()> {
-        if known.number == 0 {
-            let prefix = PathPrefix::from_folded(&format!("{depot}/"));
-            for numbered in self.list_branches(&prefix).await? {
+        let mut lacks_branches = true;
+        while known.number < number {
+            let query = &MergeQuery { depot: depot.into(), after: known.number, number };
+            // Only the replica that has `number` is known to have the branches up to it.
+            let list = |_| async {
+                let (peer, _) = self.locate_number(depot, NumberQuery::Number(number)).await?;
+                let (view, mut branches) = (self.rpc.get_view(), Vec::new());
+                if lacks_branches {
+                    let partitions = vec![view.layout.get_partition(depot)];
+                    let prefix = PathPrefix::from_folded(&format!("{depot}/"));
+                    let request = ListBranches { partitions, prefix };
+                    let reply = self.rpc.call_unless_silent(&view, &peer, request).await?;
+                    branches = (!reply.0.is_empty()).then_some(reply.1).ok_or(Failure::NotReady)?;
+                }
+                let request = ListMerges(query.clone());
+                Ok((branches, self.rpc.call_unless_silent(&view, &peer, request).await?))
+            };
+            let (mut branches, page) = retry_until(Instant::now() + REQUEST_TIMEOUT, list).await?;
+            lacks_branches = false;
+            branches.retain(|numbered| (known.number + 1..=number).contains(&numbered.number));
+            for numbered in branches {
                 let Branch { destination, source, takes_newest, .. } = numbered.branch;
                 known.add_edge(AncestryEdge::create_branch(
                     destination,
@@ -145,15 +164,6 @@ impl DepotLog {
                     takes_newest,
                 ));
             }
-        }
-        while known.number < number {
-            let query = &MergeQuery { depot: depot.into(), after: known.number, number };
-            let list = |_| async {
-                let (peer, _) = self.locate_number(depot, NumberQuery::Number(number)).await?;
-                let request = ListMerges(query.clone());
-                self.rpc.call_unless_silent(&self.rpc.get_view(), &peer, request).await
-            };
-            let page = retry_until(Instant::now() + REQUEST_TIMEOUT, list).await?;
             known.number = page.get(MERGE_PAGE_COUNT - 1).map_or(number, |last| last.number);
             for NumberedMerge { number, merge } in page {
                 known.add_edge(AncestryEdge {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use deltastore_cluster::Node;
 use deltastore_model::{ErrorCode, FilePath, Version, VersionId};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::*;
@@ -71,6 +72,32 @@ fn a_site_that_lacks_a_branch_saves_on_its_inherited_version() {
         let child = save_file(world, "c1", "depot/b/", &[id]).await;
         assert_eq!(child.file_id, source.file_id);
         assert_eq!(list_head_ids(world, "c3", "depot/b/").await, [child.id]);
+    });
+}
+
+#[test]
+fn ancestry_at_a_site_that_lacks_a_branch_includes_it() {
+    check_scenario(&[1, 1, 1], async |world| {
+        let source = save_file(world, "a1", "depot/main/", &[]).await;
+        // Site c learns the log only through a command of its own.
+        let _block = world.block_messages(|message| match message.request_kind {
+            _ if message.is_reply => false,
+            CAST_LOG_VOTE | CONFIRM_BRANCH | LEARN_LOG => {
+                (*message.sender.site == *"c") != (*message.receiver.site == *"c")
+            }
+            kind => kind == GET_ROOTS && *message.sender.site == *"c",
+        });
+        let commands = world.block_messages(|message| {
+            message.request_kind == SUBMIT_COMMAND
+                && (*message.sender.site == *"c") != (*message.receiver.site == *"c")
+        });
+        retry_branch(world, "a1", &plan_branch(world, "depot/main/", "depot/b/", source.id)).await;
+        sleep_ms(6000).await;
+        drop(commands);
+        let (machine, directory) = (world.get_machine("c1"), FilePath::parse("depot/b").unwrap());
+        let list = async |node: Arc<Node>| node.list_ancestry(vec![(directory, 2)]).await;
+        let edges = machine.send_request(("ancestry", 0), list).await.unwrap().edges;
+        assert_eq!(Vec::from_iter(edges.iter().map(|edge| edge.number)), [2]);
     });
 }
 
