@@ -96,7 +96,12 @@ fn find_working_files(
         let ours = saved.as_ref().and_then(|_| working_files.next());
         if let (Some(saved), Some(working)) = (&saved, &ours) {
             check_included(&constraints.included, &working.key, saved.path.as_str())?;
-            if working.file.get_base_value() != Some(saved.value) {
+            let is_replaced = base.as_ref().is_some_and(|base| base.to_entry() == saved.to_entry())
+                && theirs.as_ref().is_some_and(|theirs| theirs.get_key() == saved.get_key());
+            if is_replaced && working.local.is_none() && !working.file.is_tracked() {
+                // `check_obstacles` refuses it, unless no sync can write the saved file.
+                return Ok(FileSides { base: None, ours: None, theirs });
+            } else if working.file.get_base_value() != Some(saved.value) {
                 return Err(create_unsynced_error(saved.path.as_str(), &[]));
             } else if working.has_unsaved_work() {
                 return Err(working.create_unsaved_error());
@@ -124,15 +129,21 @@ fn find_working_files(
     triples.into_iter().map(convert_triple).collect()
 }
 
-/// Fails if the workspace still has a file that `destination` lacks, where a file of `plan` arrives.
-async fn check_obstacles(depot: &Depot<'_>, number: u64, plan: &MergePlan) -> Result<()> {
+/// Fails if the workspace still has a file that `destination` lacks, where a file of `plan` arrives. A
+/// purged head, which the workspace cannot have, becomes the parent of the file that arrives there.
+async fn check_obstacles(depot: &Depot<'_>, number: u64, plan: &mut MergePlan) -> Result<()> {
     let tree = deltastore_client::Tree::at_number(depot.prefix.as_str(), number);
     let paths = plan.affected.iter().map(|working| depot.prefix.get_key_path(&working.key));
     let saved = depot.cluster.get_tree_files(&tree, &paths.collect::<Result<Vec<_>>>()?).await?;
     for (working, saved) in plan.affected.iter().zip(saved) {
         let heads = depot.prefix.convert_versions(&saved.heads);
         let value = working.file.get_base_value();
-        if heads.iter().any(|head| head.base.value != value)
+        if matches!(&saved.heads[..], [head] if head.purged)
+            && !working.file.is_tracked()
+            && let Some(write) = plan.plan.writes.iter_mut().find(|write| write.key == working.key)
+        {
+            (write.target.base, write.target.shown_heads) = (Some(heads[0].base), Vec::new());
+        } else if heads.iter().any(|head| head.base.value != value)
             || (heads.is_empty() && value.is_some())
         {
             return Err(create_unsynced_error(&working.file.path, &heads));
@@ -222,9 +233,9 @@ pub async fn merge_branch(
 
     let files = find_working_files(workspace, &constraints, files)?;
     let options = MergeOptions { policy, ..MergeOptions::default() };
-    let planned = plan_merge(workspace, depot, &constraints, files, options).await?;
+    let mut planned = plan_merge(workspace, depot, &constraints, files, options).await?;
     check_affected_files(&constraints, &planned.affected)?;
-    check_obstacles(depot, own_position.number, &planned).await?;
+    check_obstacles(depot, own_position.number, &mut planned).await?;
     let MergePlan { mut plan, added_paths, conflicts, .. } = planned;
     merge.conflicts = conflicts;
     // A change of case is no write of the plan, but an abort reverts its files too.

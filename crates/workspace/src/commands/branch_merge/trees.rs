@@ -1,9 +1,10 @@
 //! The three saved trees of a merge of branches, without the files that are equal in all of them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use deltastore_client::{BranchPoint, Error, MergeGraph, Result, Tree, TreeSelector, Version};
-use deltastore_model::{BaseStep, ErrorCode, FileId, Snapshot};
+use deltastore_model::{BaseStep, ErrorCode, FileId, Snapshot, fold_path};
 
 use crate::commands::branch_merge::matching::{Triple, match_trees};
 use crate::commands::merge::read_saved_text;
@@ -208,6 +209,60 @@ async fn open_tree(depot: &Depot<'_>, snapshot: &Snapshot) -> Result<Tree> {
     Ok(tree)
 }
 
+/// Compares the newest tree of each directory with `source`, and each older one with the next. So the cost
+/// of many trees is that of the changes between them.
+async fn load_trees<'a>(
+    depot: &'a Depot<'a>,
+    source: &'a Snapshot,
+    mut keys: BTreeSet<TreeKey<'a>>,
+    compares_ids: bool,
+) -> Result<LoadedTrees<'a>> {
+    keys.insert((source, ""));
+    let get_group = |(tree, subdirectory): TreeKey<'a>| (fold_path(&tree.directory), subdirectory);
+    let mut keys = Vec::from_iter(keys);
+    keys.sort_by_cached_key(|key| {
+        (get_group(*key), Reverse(key.0.number), key.0.older_files.len())
+    });
+    let opened = map_concurrently(&keys, async |key| open_tree(depot, key.0).await).await?;
+    let source_index = keys.iter().position(|key| *key == (source, "")).expect("it was inserted");
+    let find_next = |index: usize| {
+        let next = index.checked_sub(1).filter(|next| *next != source_index);
+        next.filter(|next| get_group(keys[*next]) == get_group(keys[index]))
+    };
+    let compare_tree = async |index: usize| {
+        let prefix = format!("{}{}", source.directory, keys[index].1);
+        let from = match find_next(index) {
+            _ if index == source_index => return Ok(Vec::new()),
+            Some(next) => opened[next].clone(),
+            None => Tree { prefix, ..opened[source_index].clone() },
+        };
+        depot.cluster.compare_directories(&from, &opened[index], compares_ids).await
+    };
+    let compared = map_concurrently(0..keys.len(), compare_tree).await?;
+    let (roots, source_prefix) = (FileRoots::new(depot.cluster), Prefix::parse(&source.directory)?);
+    let mut trees =
+        LoadedTrees { depot, roots, source_files: Files::new(), differences: [].into() };
+    for (index, (differences, tree)) in compared.into_iter().zip(opened).enumerate() {
+        let next = find_next(index).filter(|_| index != source_index);
+        let mut files =
+            next.map(|next| trees.differences[&keys[next]].1.clone()).unwrap_or_default();
+        let to = (&Prefix::parse(&tree.prefix)?, keys[index].1);
+        let from = if next.is_some() { to } else { (&source_prefix, "") };
+        for file in differences {
+            let head = file.to.first();
+            let ((prefix, subdirectory), path) = head.map_or((from, &file.path), |h| (to, &h.path));
+            let key = subdirectory.to_owned() + &prefix.get_key(path);
+            files.insert(key.clone(), trees.convert_heads(to, &file.to));
+            // A file of the next tree that is in no difference yet equals that of the source.
+            if next.is_none() || !trees.source_files.contains_key(&key) {
+                trees.source_files.insert(key, trees.convert_heads(from, &file.from));
+            }
+        }
+        trees.differences.insert(keys[index], (tree, files));
+    }
+    Ok(trees)
+}
+
 /// Returns the files to merge from the first of `points` into the second.
 pub async fn load_differences(
     depot: &Depot<'_>,
@@ -224,34 +279,7 @@ pub async fn load_differences(
             _ => None,
         }));
     }
-    keys.remove(&(source, ""));
-    let source_tree = open_tree(depot, source).await?;
-    let compare_tree = async |(snapshot, subdirectory)| {
-        let tree = open_tree(depot, snapshot).await?;
-        let from =
-            Tree { prefix: format!("{}{subdirectory}", source.directory), ..source_tree.clone() };
-        let files = depot.cluster.compare_directories(&from, &tree, !graph.has_copies()).await?;
-        Ok((files, (snapshot, subdirectory), tree))
-    };
-    let compared = map_concurrently(keys, compare_tree).await?;
-    let mut trees = LoadedTrees {
-        depot,
-        roots: FileRoots::new(depot.cluster),
-        source_files: Files::new(),
-        differences: [((source, ""), (source_tree, Files::new()))].into(),
-    };
-    let source_prefix = Prefix::parse(&source.directory)?;
-    for (differences, (snapshot, subdirectory), tree) in compared {
-        let (prefix, mut files) = (Prefix::parse(&snapshot.directory)?, Files::new());
-        for file in differences {
-            let to_key =
-                file.to.first().map(|head| subdirectory.to_owned() + &prefix.get_key(&head.path));
-            let key = to_key.unwrap_or_else(|| source_prefix.get_key(&file.path));
-            files.insert(key.clone(), trees.convert_heads((&prefix, subdirectory), &file.to));
-            trees.source_files.insert(key, trees.convert_heads((&source_prefix, ""), &file.from));
-        }
-        trees.differences.insert((snapshot, subdirectory), (tree, files));
-    }
+    let trees = load_trees(depot, source, keys, !graph.has_copies()).await?;
     let mut base = PartialTree { files: Vec::new(), tree: None };
     for (subdirectory, steps) in &plan {
         base.files.retain(|file| !file.get_key().starts_with(subdirectory));
