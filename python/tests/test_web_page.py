@@ -674,6 +674,52 @@ def test_comparison_shows_changed_lines_as_text(page, client, token, depot):
     expect(page.locator(".lines ins")).to_have_count(20)
 
 
+def test_comparison_shows_bytes_that_are_not_utf_8(page, client, token, depot):
+    unchanged = "na\u00efve \U0001f480\n".encode()
+    old = client.save_file(f"{depot}/shop.ini", b"Caf\xe9\n" + unchanged, parents=[])
+    client.save_file(old.path, b"Caf\xe8\n" + unchanged, parents=[old])
+    sign_in(page, token)
+    open_view(page, view="change", prefix=f"{depot}/", change=2)
+    compare_row(page, "shop.ini")
+    expect(page.locator("del, ins")).to_have_text(["Caf\\xe9", "Caf\\xe8"])
+    expect(page.locator(".lines tbody tr").last).to_have_text("22na\u00efve \U0001f480")
+
+
+def test_file_of_a_branch_merge_is_merged_and_new(page, client, token, depot):
+    source = client.save_file(f"{depot}/main/enemy", b"health\n", parents=[])
+    entry = create_copy_entry(source, f"{depot}/feature/enemy") | {"origin": "merge"}
+    save_entries(client, "Merge", entry)
+    client.list_changes(f"{depot}/")
+    sign_in(page, token)
+    open_view(page, view="change", prefix=f"{depot}/", change=2)
+    expect(page.locator("td:nth-child(2)")).to_have_text("merged")
+    compare_row(page, "feature")
+    expect(page.locator("ins")).to_have_text("health")
+    open_view(page, view="history", path=entry["path"])
+    expect(page.get_by_text(f"merged from {source.path}")).to_be_visible()
+
+
+def test_token_without_the_status_right_is_shown_no_outage(page, token):
+    page.route("**/v1/lag?", lambda route: route.fulfill(status=403, json={"error": "forbidden"}))
+    sign_in(page, token)
+    expect(page.locator("#age")).to_contain_text("checking the sites needs the status right")
+
+
+def test_many_insertions_show_no_other_line_as_changed(page):
+    old_lines, new_lines = [], []
+    for index in range(100):
+        record = [f"object {index}", "x", "y", "x"]
+        old_lines += record
+        new_lines += record + [f"inserted {index}"] * 50
+    script = "async (pair) => (await import('/web/lines.js')).compareLines(...pair)"
+    result = page.evaluate(script, [old_lines, new_lines])
+    changed = [row for row in result["rows"] if not {"oldIndex", "newIndex"} <= set(row)]
+    assert result["isMinimal"]
+    assert [(row["newIndex"], row["line"]) for row in changed] == [
+        (index, line) for index, line in enumerate(new_lines) if line.startswith("inserted")
+    ]
+
+
 def count_common_lines(old_lines, new_lines):
     counts = [0] * (len(new_lines) + 1)
     for old_line in old_lines:

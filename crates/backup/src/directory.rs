@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use deltastore_model::{
-    ContentHash, Entry, Layout, LogEntry, Partition, PathPrefix, StorageKey, Version,
+    ContentHash, Entry, FilePath, Layout, LogEntry, Partition, PathPrefix, StorageKey, Version,
 };
 use deltastore_runtime::SystemDisk;
 use deltastore_store::{Catalog, CatalogOptions, ContentOptions, ContentStore, ListQuery};
@@ -134,7 +134,7 @@ impl Backup {
     }
 
     /// Returns the paths of the backup's tags, purges, tokens and revocations.
-    pub fn list_system_paths(&self) -> Result<Vec<deltastore_model::FilePath>> {
+    pub fn list_system_paths(&self) -> Result<Vec<FilePath>> {
         let heads = self.list_heads(PathPrefix::create_system_prefix("")?)?;
         Ok(heads.into_iter().flatten().map(|head| head.entry.path).collect())
     }
@@ -199,12 +199,8 @@ impl Backup {
         Ok(())
     }
 
-    /// Returns the version of `path` whose id starts with `id_prefix`.
-    pub fn find_version(
-        &self,
-        path: &deltastore_model::FilePath,
-        id_prefix: &str,
-    ) -> Result<Version> {
+    /// Returns the versions in the log of `path` whose ids start with `id_prefix`.
+    fn search_log(&self, path: &FilePath, id_prefix: &str) -> Result<Vec<Version>> {
         let (mut found, mut cursor) = (Vec::new(), Some(u64::MAX));
         while cursor.is_some() {
             let mut versions;
@@ -212,6 +208,19 @@ impl Backup {
                 self.catalog.get_log(path, u64::MAX, cursor, PAGE_VERSION_COUNT)?;
             versions.retain(|version| version.id.to_string().starts_with(id_prefix));
             found.extend(versions);
+        }
+        Ok(found)
+    }
+
+    /// Returns the saved or shelved version of `path` whose id starts with `id_prefix`.
+    pub fn find_version(&self, path: &FilePath, id_prefix: &str) -> Result<Version> {
+        let mut found = self.search_log(path, id_prefix)?;
+        if found.is_empty() {
+            // The head of a deleted shelf has no target, so each log is searched.
+            for heads in self.list_heads(PathPrefix::create_shelf_prefix(None))? {
+                found.extend(self.search_log(&heads[0].entry.path, id_prefix)?);
+            }
+            found.retain(|version| version.entry.get_target().0.get_folded() == path.get_folded());
         }
         let count = found.len();
         ensure!(count == 1, "the backup has {count} versions of path={path:?} with id={id_prefix}");

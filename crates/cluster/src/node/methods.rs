@@ -282,14 +282,16 @@ impl Node {
     }
 
     /// Like `save_change`, but stores the versions as a shelf in the reserved depot of the author.
+    /// `check_change` gets that shelf, as in `save_if_accepted`.
     pub async fn save_shelf(
         &self,
         header: ChangeHeader,
         requests: Vec<EntryRequest>,
+        check_change: &(dyn Fn(&deltastore_model::Change) -> Result<()> + Sync),
     ) -> Result<Vec<SavedVersion>> {
         let (header, directives) = ((header, None), LogDirectives::default());
         let save =
-            self.coordinator.save_change(header, directives, requests, None, true, &|_| Ok(()));
+            self.coordinator.save_change(header, directives, requests, None, true, check_change);
         Ok(save.await?.expect("only a lock check refuses a save"))
     }
 

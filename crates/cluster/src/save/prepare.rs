@@ -263,13 +263,13 @@ impl SaveCoordinator {
                 }
             }
         }
+        let change = if is_shelf { change.to_shelf()? } else { change };
         if let Err(error) = check_change(&change)
             && !Box::pin(self.depot_log.is_change_stored(partition, change.get_id(), deadline))
                 .await
         {
             return Err(error);
         }
-        let change = if is_shelf { change.to_shelf()? } else { change };
         let record = ChangeRecord { change: Arc::new(change), stamp };
         self.commit_change(record, contents, deadline).await.map(Ok)
     }

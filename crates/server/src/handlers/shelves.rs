@@ -18,6 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::disclosure::Viewer;
 use super::listings::reserve_page;
+use super::submit_rules::check_contents;
 use crate::http::*;
 use crate::service::Call;
 
@@ -155,7 +156,7 @@ pub async fn save_shelf(
     let prefix = PathPrefix::create_shelf_prefix(Some(&header.author));
     let depot = prefix.get_depot().unwrap_or_default();
     let store = async {
-        let saved = node.save_shelf(header, entries).await?;
+        let saved = node.save_shelf(header, entries, &|shelf| check_contents(call, shelf)).await?;
         let query = NumberQuery::Change(saved[0].version.change_id);
         Result::Ok((saved, node.find_numbered_change(depot, query).await))
     };

@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use deltastore_cluster::{EntryRequest, SavedVersion, SealedUpload, UploadPlan};
+use deltastore_cluster::{EntryRequest, EntrySource, SavedVersion, SealedUpload, UploadPlan};
 use deltastore_delta::Encoding;
 use deltastore_model::api::{BodyFormat, ErrorReply};
 use deltastore_model::limits::{OUTCOME_LOCK_COUNT_MAX, PAGE_ENTRY_COUNT_MAX};
@@ -77,6 +77,39 @@ pub async fn check_upload(call: &Call, plan: &UploadPlan, sealed: &SealedUpload)
     check_plan(call, &UploadPlan { format: BodyFormat::Raw, length, ..plan.clone() }, None).await
 }
 
+/// Checks the path and the size of each content of `change`, which may be a shelf.
+pub fn check_contents(call: &Call, change: &Change) -> Result<()> {
+    change.get_entries().iter().try_for_each(|entry| {
+        let Some(content) = entry.content else { return Ok(()) };
+        call.access.rule_set.policies.check_content(entry.get_target().0, content.size)
+    })
+}
+
+async fn fetch_heads(call: &Call, path: &FilePath) -> Result<Vec<Version>> {
+    match call.service.node.get_heads(path).await {
+        Err(error) if error.code == ErrorCode::NotFound => Ok(Vec::new()),
+        heads => heads,
+    }
+}
+
+/// Refuses a new file above a denied path, since it would conflict with files that the user cannot see.
+/// The refusal does not depend on whether they exist, which it would disclose.
+async fn check_denied_descendants(call: &Call, entries: &[EntryRequest]) -> Result<()> {
+    for EntryRequest { path, source, .. } in entries {
+        if !matches!(source, EntrySource::Deletion)
+            && call.principal.has_read_exclusion(&format!("{}/", path.get_folded()))
+            && fetch_heads(call, path).await?.iter().all(|head| head.entry.content.is_none())
+        {
+            return Err(ErrorCode::Forbidden.with_message(format!(
+                "nothing was saved, because path={path:?} is a directory with paths that are denied \
+                 to user={:?}; give the file another name",
+                call.principal.get_user()
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Returns the holder of each exclusive lock on `paths`, and perhaps of others, by folded path.
 async fn list_holders(call: &Call, paths: &[&FilePath]) -> Result<HashMap<String, Arc<str>>> {
     let paths = paths.iter().map(|path| path.get_folded());
@@ -104,7 +137,7 @@ async fn find_missing_lock(
     entries: &[EntryRequest],
     is_forced: bool,
 ) -> Result<Option<Error>> {
-    let (policies, node) = (&call.access.rule_set.policies, &call.service.node);
+    let policies = &call.access.rule_set.policies;
     let mut entries =
         Vec::from_iter(entries.iter().filter(|entry| policies.requires_lock(&entry.path)));
     let holders =
@@ -114,10 +147,7 @@ async fn find_missing_lock(
         !holder.is_some_and(|holder| is_forced || **holder == *call.principal.get_user())
     });
     let select_existing = async |entry: &EntryRequest| {
-        let heads = match node.get_heads(&entry.path).await {
-            Err(error) if error.code == ErrorCode::NotFound => Vec::new(),
-            heads => heads?,
-        };
+        let heads = fetch_heads(call, &entry.path).await?;
         let exists = heads.iter().any(|head| head.entry.content.is_some());
         // A parent that is no head here may have a content at another site.
         let has_unknown_parent =
@@ -145,6 +175,9 @@ pub async fn save_entries(
     lock_check: LockCheck,
 ) -> Result<std::result::Result<Vec<SavedVersion>, ErrorReply>> {
     call.confirm_rights().await?;
+    if call.principal.is_changed_by_rules() {
+        Box::pin(check_denied_descendants(call, &entries)).await?;
+    }
     let (node, policies) = (&call.service.node, &call.access.rule_set.policies);
     let find_restriction = |path: &FilePath| policies.find_force_restriction(&call.principal, path);
     let outcome = if policies.is_empty() {
@@ -155,14 +188,8 @@ pub async fn save_entries(
             let missing_lock = find_missing_lock(call, &entries, lock_check.is_forced).await?;
             let check_change = |change: &Change| {
                 let entries = change.get_entries().iter();
-                policies
-                    .check_message(&header.message, entries.clone().map(|entry| &entry.path))?;
-                for entry in entries {
-                    entry
-                        .content
-                        .map(|content| policies.check_content(&entry.path, content.size))
-                        .transpose()?;
-                }
+                policies.check_message(&header.message, entries.map(|entry| &entry.path))?;
+                check_contents(call, change)?;
                 missing_lock.clone().map_or(Ok(()), Err)
             };
             let (header, directives) = ((header.clone(), merge.clone()), directives.clone());

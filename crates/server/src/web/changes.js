@@ -93,23 +93,31 @@ export async function loadChange(depotPrefix, selector) {
   return { ...pages[0].change, versions, renames: findRenames(versions), isPartial: pages.some((page) => page.is_partial) };
 }
 
-export const isRename = (change, { id, copied_from: source }) => change.renames.get(foldPath(source.path))?.id === id;
+const isRename = (change, { id, copied_from: source }) => change.renames.get(foldPath(source.path))?.id === id;
+
+/** Returns what `version`, which has a copy source, did with that source. */
+export function describeCopy(change, version) {
+  if (isRename(change, version)) return "renamed";
+  return { merge: "merged", restore: "restored" }[version.origin] ?? "copied";
+}
 
 export function describeAction(change, version) {
   if (version.hash === null) return "deleted";
-  if (version.copied_from) return isRename(change, version) ? "renamed" : "copied";
+  if (version.copied_from) return describeCopy(change, version);
   return version.origin === "new" || !version.parents?.length ? "added" : "modified";
 }
 
 function createVersionRow(change, version) {
   const { id, path, hash, copied_from: source = null } = version;
   const origin = source === null ? [] : [" (from ", ...createPathLinks(source.path, source.id), ")"];
-  const deleted = hash === null;
+  const [deleted, action] = [hash === null, describeAction(change, version)];
+  // The source of a merged file is in another branch, so a file without a parent is new here.
+  const getBase = () => loadBase(action === "merged" ? { ...version, copied_from: null } : version);
   return createRow([
     [...createPathLinks(path, id), ...origin],
-    deleted ? null : describeAction(change, version),
+    deleted ? null : action,
     createSize({ ...version, deleted }),
-    version.purged ? null : createComparisonButton({ ...version, author: change.author }, loadBase),
+    version.purged ? null : createComparisonButton({ ...version, author: change.author }, getBase),
   ], 0);
 }
 

@@ -12,9 +12,11 @@ const STEP_LENGTH = 500;
 const SHOWN_CHARACTER_COUNT_MAX = 2000;
 
 const createNote = (text) => createElement("p", {}, text);
-/** Shows the characters that are invisible, or that reorder the others. */
+/** Shows the characters that are invisible or that reorder the others, and the bytes that are not UTF-8. */
 const escapeLine = (text) =>
-  text.replace(/[^\P{Cc}\t]|[\u2028-\u202e\u2066-\u2069\ufeff]/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
+  text
+    .replace(/[\udc80-\udcff]/gu, (character) => `\\x${(character.charCodeAt(0) - 0xdc00).toString(16)}`)
+    .replace(/[^\P{Cc}\t]|[\u2028-\u202e\u2066-\u2069\ufeff]/gu, (character) => `\\u{${character.codePointAt(0).toString(16)}}`);
 
 function createLineRow({ oldIndex, newIndex, line, followsGap }, hasMixedEndings) {
   const [text, ending] = [line.replace(/\r?\n$/, ""), /\r?\n$/.exec(line.slice(-2))?.[0]];
@@ -50,13 +52,13 @@ async function createComparison(base, version) {
   const table = await createPagedTable({ state: { rowCounts: new Map() } }, {
     headings: ["Before", "After", "", ""],
     noun: "line",
-    emptyText: "The contents differ in no line; they may differ in bytes that are not UTF-8.",
+    emptyText: "The file has no lines.",
     stepLength: STEP_LENGTH,
     loadPage: () => [rows, null],
     createItemRow: (row) => createLineRow(row, hasMixedEndings),
   });
   table[0].className = "lines";
-  return isMinimal ? table : [createNote("So many lines differ that equal ones between them are shown as changed too."), ...table];
+  return isMinimal ? table : [createNote("So many lines differ that equal ones between them may be shown as changed too."), ...table];
 }
 
 /** Returns the version that the saved `version` was made from: the source of a new path, or else the first parent. */

@@ -1,6 +1,6 @@
 // A file's history across renames, with downloads.
 
-import { isRename, loadChange } from "./changes.js";
+import { describeCopy, loadChange } from "./changes.js";
 import {
   createBadge, createButton, createElement, createForcedBadge, createLink, createMessage, createPathLinks, createRow, createSize, createTable,
   createText, createTime, createUserName, foldPath, getDepotPrefix, getStoredPath, hasConflict, hasContent,
@@ -107,7 +107,7 @@ function createChangeDetails() {
     if (source === null && !version.deleted) return null;
     const origin = createElement("div", {}, source && ["from ", ...createPathLinks(source.path, source.id)]);
     const describeRename = (change) => {
-      if (source !== null) return origin.prepend(isRename(change, version) ? "renamed " : "copied ");
+      if (source !== null) return origin.prepend(`${describeCopy(change, version)} `);
       const renamed = change.renames.get(foldPath(version.path));
       if (renamed) origin.append("renamed to ", ...createPathLinks(renamed.path));
     };

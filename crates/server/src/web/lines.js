@@ -1,4 +1,4 @@
-// The difference of two lists of lines, by Myers's algorithm.
+// The difference of two lists of lines, by Myers's algorithm. Beyond its limits, unique lines divide the lists first.
 
 /** A search ends after this many changed lines, or comparisons of lines. It takes about a second then. */
 const EDIT_COUNT_MAX = 4000;
@@ -9,7 +9,8 @@ const CONTEXT_LINE_COUNT = 3;
 export const splitLines = (text) => text.match(/[^\n]*\n|[^\n]+/g) ?? [];
 
 /** Returns the fewest `[oldIndex, newIndex, isAddition]` that turn `oldLines` into `newLines`, or null at a limit. */
-function findEdits(oldLines, newLines) {
+function findEdits(oldLines, newLines, budget) {
+  if (oldLines.length === 0 || newLines.length === 0) return replaceMiddle(oldLines, newLines);
   // `rounds[count][index]` is the furthest old index after `index` removals and `count - index` additions.
   const rounds = [];
   const isAddition = (count, index) => index === 0 || (index < count && rounds[count - 1][index - 1] < rounds[count - 1][index]);
@@ -23,13 +24,13 @@ function findEdits(oldLines, newLines) {
     }
     return edits.reverse();
   };
-  for (let [count, comparisonCount] = [0, 0]; count <= EDIT_COUNT_MAX && comparisonCount <= COMPARISON_COUNT_MAX; count++) {
+  for (let count = 0; count <= EDIT_COUNT_MAX && budget.comparisonCount <= COMPARISON_COUNT_MAX; count++) {
     rounds.push(new Int32Array(count + 1));
     for (let index = 0; index <= count; index++) {
       const start = count === 0 ? 0 : isAddition(count, index) ? rounds[count - 1][index] : rounds[count - 1][index - 1] + 1;
       let [oldIndex, newIndex] = [start, start + count - 2 * index];
       for (; oldIndex < oldLines.length && oldLines[oldIndex] === newLines[newIndex]; oldIndex++) newIndex++;
-      comparisonCount += oldIndex - start;
+      budget.comparisonCount += oldIndex - start + 1;
       rounds[count][index] = oldIndex;
       if (oldIndex >= oldLines.length && newIndex >= newLines.length) return traceEdits(index);
     }
@@ -46,19 +47,56 @@ function replaceMiddle(oldLines, newLines) {
   return removals.concat(Array.from({ length: newEnd - start }, (_, offset) => [oldEnd, start + offset, true]));
 }
 
+/** Returns the longest ascending list of `[oldIndex, newIndex]` of the lines that occur once on each side. */
+function findAnchors(oldLines, newLines) {
+  const indexLines = (lines) => lines.reduce((indexes, line, index) => indexes.set(line, indexes.has(line) ? -1 : index), new Map());
+  // `tails[length - 1]` is the last anchor of the list of that length that ends earliest.
+  const [newIndexes, tails] = [indexLines(newLines), []];
+  for (const [line, oldIndex] of indexLines(oldLines)) {
+    const newIndex = newIndexes.get(line) ?? -1;
+    if (oldIndex < 0 || newIndex < 0) continue;
+    let [low, high] = [0, tails.length];
+    while (low < high) {
+      const middle = (low + high) >> 1;
+      if (tails[middle].newIndex < newIndex) low = middle + 1;
+      else high = middle;
+    }
+    tails[low] = { oldIndex, newIndex, previous: tails[low - 1] };
+  }
+  const anchors = [];
+  for (let anchor = tails.at(-1); anchor; anchor = anchor.previous) anchors.push([anchor.oldIndex, anchor.newIndex]);
+  return anchors.reverse();
+}
+
+/** Like `findEdits`, for each section between two anchors. A section at a limit is replaced, which ends `isMinimal`. */
+function findAnchoredEdits(oldLines, newLines) {
+  const [edits, budget] = [[], { comparisonCount: 0 }];
+  let [oldStart, newStart, isMinimal] = [0, 0, true];
+  for (const [oldEnd, newEnd] of [...findAnchors(oldLines, newLines), [oldLines.length, newLines.length]]) {
+    const sections = [oldLines.slice(oldStart, oldEnd), newLines.slice(newStart, newEnd)];
+    const sectionEdits = findEdits(...sections, budget);
+    isMinimal &&= sectionEdits !== null;
+    for (const [oldIndex, newIndex, isAddition] of sectionEdits ?? replaceMiddle(...sections)) {
+      edits.push([oldStart + oldIndex, newStart + newIndex, isAddition]);
+    }
+    [oldStart, newStart] = [oldEnd + 1, newEnd + 1];
+  }
+  return { edits, isMinimal };
+}
+
 /**
  * Returns the changed lines with their context as `rows`. A row lacks the index of a side that lacks its
- * line. Unless the result `isMinimal`, it also replaces lines that are equal.
+ * line. Unless the result `isMinimal`, it may also replace lines that are equal.
  */
 export function compareLines(oldLines, newLines) {
-  const isOneSided = oldLines.length === 0 || newLines.length === 0;
-  const minimalEdits = isOneSided ? replaceMiddle(oldLines, newLines) : findEdits(oldLines, newLines);
+  const minimalEdits = findEdits(oldLines, newLines, { comparisonCount: 0 });
+  const { edits, isMinimal } = minimalEdits ? { edits: minimalEdits, isMinimal: true } : findAnchoredEdits(oldLines, newLines);
   const rows = [];
   let [oldIndex, newIndex] = [0, 0];
   const addContext = (end) => {
     for (; oldIndex < end; oldIndex++, newIndex++) rows.push({ oldIndex, newIndex, line: oldLines[oldIndex] });
   };
-  for (const [oldStart, newStart, isAddition] of minimalEdits ?? replaceMiddle(oldLines, newLines)) {
+  for (const [oldStart, newStart, isAddition] of edits) {
     if (rows.length > 0) addContext(Math.min(oldIndex + CONTEXT_LINE_COUNT, oldStart));
     const contextCount = Math.min(CONTEXT_LINE_COUNT, oldStart - oldIndex);
     const followsGap = rows.length > 0 && oldStart - contextCount > oldIndex;
@@ -69,5 +107,5 @@ export function compareLines(oldLines, newLines) {
     rows[firstIndex].followsGap = followsGap;
   }
   if (rows.length > 0) addContext(Math.min(oldIndex + CONTEXT_LINE_COUNT, oldLines.length));
-  return { rows, isMinimal: minimalEdits !== null };
+  return { rows, isMinimal };
 }

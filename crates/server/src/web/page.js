@@ -40,8 +40,9 @@ async function checkSites(signal) {
     showAge();
   };
   const unknownCause = "the other sites have not answered";
+  const describeFailure = ({ code }) => (code === "forbidden" ? "checking the sites needs the status right" : unknownCause);
   const timer = setTimeout(() => showCause(stalenessCause ?? unknownCause), SITE_CHECK_TIMEOUT_MS);
-  showCause(await findStalenessCause().catch(() => unknownCause));
+  showCause(await findStalenessCause().catch(describeFailure));
   clearTimeout(timer);
 }
 

@@ -74,10 +74,29 @@ async function requestBody(readBody, ...request) {
 }
 
 const parseJson = async (blob) => JSON.parse(await blob.text());
-const decodeText = async (blob) => {
-  const text = new TextDecoder("utf-8", { ignoreBOM: true }).decode(await blob.arrayBuffer());
-  return text.includes("\0") ? null : text;
-};
+const utf8Decoder = new TextDecoder("utf-8", { ignoreBOM: true, fatal: true });
+const escapeByte = (byte) => String.fromCharCode(byte < 0x80 ? byte : 0xdc00 + byte);
+
+/** Decodes `bytes` without loss: in a line that is not UTF-8, each byte above ASCII becomes U+DC80 to U+DCFF. */
+function decodeLines(bytes) {
+  try {
+    return utf8Decoder.decode(bytes);
+  } catch {
+    const lines = [];
+    for (let start = 0, end; start < bytes.length; start = end) {
+      end = bytes.indexOf(0x0a, start) + 1 || bytes.length;
+      const line = bytes.subarray(start, end);
+      lines.push(line.length < bytes.length ? decodeLines(line) : Array.from(line, escapeByte).join(""));
+    }
+    return lines.join("");
+  }
+}
+
+async function decodeText(blob) {
+  const bytes = new Uint8Array(await blob.arrayBuffer());
+  return bytes.includes(0) ? null : decodeLines(bytes);
+}
+
 /** Returns null for a binary content. */
 export const requestText = (...request) => requestBody(decodeText, ...request);
 export const requestBlob = (...request) => requestBody((blob) => blob, ...request);

@@ -383,6 +383,29 @@ pub fn confirm_sent_releases(
     workspace.state.commit_deferred(update)
 }
 
+/// Drops the pending releases of unreadable paths, any of which makes a node refuse the whole request.
+/// Returns whether there were any.
+async fn drop_denied_releases(
+    workspace: &mut Workspace,
+    depot: &Depot<'_>,
+    notices: &mut LockNotices,
+) -> Result<bool> {
+    let readable = depot.fetch_rights().await?.readable;
+    let mut denied = workspace.state.get_locks()?.releasing;
+    denied.retain(|(key, _)| !readable.contains(key));
+    workspace
+        .state
+        .commit_locks(|locks| locks.releasing.retain(|(key, _)| readable.contains(key)))?;
+    notices.warnings.extend(denied.iter().map(|(key, _)| {
+        format!(
+            "path={:?} may stay locked, because the token may not read it; ask an admin to run \
+             `deltastore unlock --force` on it",
+            workspace.prefix.join_key(key)
+        )
+    }));
+    Ok(!denied.is_empty())
+}
+
 /// Releases the locks that have ended here.
 pub async fn send_releases(
     workspace: &mut Workspace,
@@ -398,7 +421,13 @@ pub async fn send_releases(
             shared: grant.is_shared,
         };
         let request = ReleaseRequest { locks: part.iter().map(convert).collect(), saved_change };
-        let EndedLocksReply { ended_count, broken } = depot.cluster.release_locks(&request).await?;
+        let reply = depot.cluster.release_locks(&request).await;
+        if reply.as_ref().is_err_and(|error| error.get_code() == Some(ErrorCode::Forbidden))
+            && drop_denied_releases(workspace, depot, notices).await?
+        {
+            return Box::pin(send_releases(workspace, depot, notices)).await;
+        }
+        let EndedLocksReply { ended_count, broken } = reply?;
         notices.broken.extend(broken.into_iter().map(|lock| workspace.prefix.describe_lock(lock)));
         let kept = match ended_count < part.len() {
             true => depot.find_kept_locks(part).await?,
@@ -483,7 +512,12 @@ async fn forget_ended_locks(
     // This site may only lag. The request makes it apply the whole log.
     depot.cluster.get_current_position(workspace.prefix.as_str()).await?;
     let listing = fetch_listing(workspace, depot).await?;
-    let keys = check_held_locks(workspace, listing)?;
+    let mut keys = check_held_locks(workspace, listing)?;
+    if !keys.is_empty() {
+        // A listing omits the locks on unreadable paths.
+        let readable = depot.fetch_rights().await?.readable;
+        keys.retain(|key| readable.contains(key));
+    }
     workspace.state.commit_locks(|locks| keys.iter().for_each(|key| _ = locks.held.remove(key)))?;
     notices.warnings.extend(keys.iter().map(|key| {
         format!(

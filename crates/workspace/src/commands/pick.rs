@@ -242,14 +242,21 @@ async fn check_synced(
     Err(create_unsynced_error(&file.path, &heads))
 }
 
-/// Sets `ours` of each of `files`, whose versions are those of `source`. With `start_ids`, the versions
-/// that the change starts from by key, it refuses a working file that needs a sync.
+/// Which working files `locate_files` refuses if they need a sync.
+pub(crate) struct SyncCheck {
+    /// The versions that the change starts from, by key.
+    pub start_ids: HashMap<String, VersionId>,
+    /// Whether an edit may be applied to an outdated file that has the content from which it starts.
+    pub allows_outdated_start: bool,
+}
+
+/// Sets `ours` of each of `files`, whose versions are those of `source`.
 pub(crate) async fn locate_files(
     workspace: &Workspace,
     [depot, source]: [&Depot<'_>; 2],
     constraints: &Constraints,
     files: &mut Vec<FileSides>,
-    start_ids: Option<&HashMap<String, VersionId>>,
+    sync_check: Option<&SyncCheck>,
 ) -> Result<()> {
     // Where one file replaces another, the workspace may have each of them anywhere.
     let take_replacement = |FileSides { base, theirs, .. }: &mut FileSides| {
@@ -285,8 +292,9 @@ pub(crate) async fn locate_files(
         let Location { working, .. } = &location;
         check_included(&constraints.included, &working.key, &working.file.path)?;
         check_unpinned(&constraints.prefix, &constraints.pins, [&*working.key].into_iter())?;
-        if let Some(start_ids) = start_ids
-            && (working.get_value() != file.get_saved_values()[0] || file.is_renamed())
+        let has_start = working.get_value() == file.get_saved_values()[0] && !file.is_renamed();
+        if let Some(SyncCheck { start_ids, allows_outdated_start }) = sync_check
+            && !(*allows_outdated_start && has_start)
         {
             let start = file.base.as_ref().or(file.theirs.as_ref());
             let start_id = start.and_then(|saved| start_ids.get(saved.get_key()));
@@ -320,7 +328,8 @@ async fn apply_edits(
         }));
     }
     let mut files = pair_files(base, theirs);
-    locate_files(workspace, [depot, source], constraints, &mut files, Some(&start_ids)).await?;
+    let sync_check = SyncCheck { start_ids, allows_outdated_start: false };
+    locate_files(workspace, [depot, source], constraints, &mut files, Some(&sync_check)).await?;
     let options = MergeOptions { policy, overrides_renames: true, ..MergeOptions::default() };
     let MergeOutcome { conflicts, unmergeable, edit } =
         merge_into_workspace(workspace, depot, constraints, files, options).await?;

@@ -15,7 +15,7 @@ use crate::commands::merge::{MergeOutcome, apply_merge, check_affected_files, pl
 use crate::commands::observe::{
     expand_selection, load_constraints, observe_files, observe_keys, observe_path,
 };
-use crate::commands::pick::locate_files;
+use crate::commands::pick::{SyncCheck, locate_files};
 use crate::commands::resolve::conflicts::{record_shown_files, withdraw_shown_files};
 use crate::commands::restore::revert_files;
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
@@ -192,8 +192,10 @@ async fn merge_shelf(
     }
     let bases = sides.iter().flat_map(|file| &file.base);
     let start_ids = HashMap::from_iter(bases.map(|base| (base.get_key().into(), base.source.id)));
-    let start_ids = Some(&start_ids).filter(|_| !skips_locks);
-    locate_files(workspace, [depot, depot], &constraints, &mut sides, start_ids).await?;
+    // A workspace at the shelf's bases gets the shelved files exactly.
+    let sync_check = SyncCheck { start_ids, allows_outdated_start: true };
+    let sync_check = Some(&sync_check).filter(|_| !skips_locks);
+    locate_files(workspace, [depot, depot], &constraints, &mut sides, sync_check).await?;
     add_deletions_without_base(workspace, files, selection, &mut sides)?;
     let options = MergeOptions { policy, skips_locks, ..MergeOptions::default() };
     let chain_keys = list_chain_keys(&sides);

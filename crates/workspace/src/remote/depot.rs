@@ -23,8 +23,12 @@ use crate::state::pins::Pin;
 use crate::state::setting::{InheritedFiles, PatternFile};
 use crate::working_copy::ignore::PATTERN_FILE_BYTES_MAX;
 
-/// The versions of one change that have a copy source, by the id of that source.
-pub type Copies = HashMap<VersionId, Vec<(FilePath, VersionId)>>;
+/// The readable versions of one change that have a copy source.
+pub struct Copies {
+    pub by_source: HashMap<VersionId, Vec<(FilePath, VersionId)>>,
+    /// Whether the token's rights hide versions of the change.
+    pub is_partial: bool,
+}
 
 impl InheritedFiles {
     fn add_file(&mut self, path: &str, content: Vec<u8>) {

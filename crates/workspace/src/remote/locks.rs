@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use deltastore_client::{Client, Lock, Progress, Result};
-use deltastore_model::LockRequestId;
+use deltastore_client::{Client, Lock, Progress, Result, ignore_error};
 use deltastore_model::api::{BreakRequest, LockReference, ReleaseRequest};
 use deltastore_model::limits::LOCK_PATH_COUNT_MAX;
+use deltastore_model::{ErrorCode, LockRequestId};
 
 use crate::remote::client::{Connection, Remote};
 use crate::remote::depot::Depot;
@@ -14,7 +14,7 @@ use crate::selection::Selection;
 use crate::state::locks::Grant;
 
 impl Depot<'_> {
-    /// Returns this site's locks on the selected files, by key and grant.
+    /// Returns this site's locks on the selected files that the token may read, by key and grant.
     pub(crate) async fn list_selected_locks(
         &self,
         selection: &Selection,
@@ -23,8 +23,10 @@ impl Depot<'_> {
         if starts.len() > CONCURRENT_REQUEST_COUNT {
             starts = vec![selection.get_common_prefix()];
         }
-        let list =
-            async |start: &str| self.cluster.list_locks(&self.prefix.join_key(start), false).await;
+        let list = async |start: &str| {
+            let locks = self.cluster.list_locks(&self.prefix.join_key(start), false).await;
+            ignore_error(locks, ErrorCode::Forbidden).map(Option::unwrap_or_default)
+        };
         let listed = map_concurrently(starts, list).await?.into_iter().flatten();
         let mut listed: BTreeMap<_, _> =
             listed.map(|lock| ((self.prefix.get_key(&lock.path), lock.grant), lock)).collect();

@@ -4,6 +4,7 @@
 //! no version has that id, the copies of the file are the candidates.
 
 use std::collections::{HashMap, HashSet};
+use std::rc::Rc;
 
 use deltastore_client::{Result, Version, ignore_error};
 use deltastore_model::{ChangeId, ErrorCode, FilePath, Origin, VersionId, fold_path};
@@ -20,6 +21,8 @@ type Successors = Vec<(FilePath, VersionId)>;
 enum Continuation {
     Present,
     Deleted,
+    /// It left the path in a change with unreadable versions, one of which may be its rename.
+    Hidden,
     Renamed(Successors),
 }
 
@@ -29,6 +32,8 @@ pub struct NewPaths {
     pub paths: Vec<String>,
     /// Whether one change gave the file several paths, of which none is known to be the rename.
     pub is_ambiguous: bool,
+    /// Whether the file may have been renamed to a path that the token may not read.
+    pub may_be_hidden: bool,
 }
 
 impl NewPaths {
@@ -38,30 +43,32 @@ impl NewPaths {
 }
 
 impl Depot<'_> {
-    /// Returns the versions of `change` that are copies of one of `parents`. A rename hides the others.
+    /// Returns the copies in `change`. A rename hides the other copies of its source.
+    async fn fetch_copies(&self, change: ChangeId) -> Result<Rc<Copies>> {
+        if let Some(copies) = self.copies_by_change.borrow().get(&change) {
+            return Ok(copies.clone());
+        }
+        let details = self.cluster.get_change(self.prefix.as_str(), change.into()).await?;
+        let (mut by_source, mut renames) = (HashMap::<_, Successors>::new(), HashMap::new());
+        for version in details.versions {
+            let Some(source) = version.copied_from else { continue };
+            let is_rename = version.origin == Some(Origin::Rename);
+            let versions = if is_rename { &mut renames } else { &mut by_source };
+            versions.entry(source.id).or_default().push((version.path, version.id));
+        }
+        by_source.extend(renames);
+        let copies = Copies { by_source, is_partial: details.is_partial };
+        Ok(self.copies_by_change.borrow_mut().entry(change).or_insert(copies.into()).clone())
+    }
+
+    /// Returns the versions of `change` that are copies of one of `parents`.
     pub(crate) async fn list_successors(
         &self,
         change: ChangeId,
         parents: &[VersionId],
     ) -> Result<Successors> {
-        let cached = self.copies_by_change.borrow().get(&change).cloned();
-        let copies = match cached {
-            Some(copies) => copies,
-            None => {
-                let details = self.cluster.get_change(self.prefix.as_str(), change.into()).await?;
-                let (mut copies, mut renames) = (Copies::new(), Copies::new());
-                for version in details.versions {
-                    let Some(source) = version.copied_from else { continue };
-                    let is_rename = version.origin == Some(Origin::Rename);
-                    let versions = if is_rename { &mut renames } else { &mut copies };
-                    versions.entry(source.id).or_default().push((version.path, version.id));
-                }
-                copies.extend(renames);
-                let mut copies_by_change = self.copies_by_change.borrow_mut();
-                copies_by_change.entry(change).or_insert(copies.into()).clone()
-            }
-        };
-        Ok(parents.iter().filter_map(|id| copies.get(id)).flatten().cloned().collect())
+        let copies = self.fetch_copies(change).await?;
+        Ok(parents.iter().filter_map(|id| copies.by_source.get(id)).flatten().cloned().collect())
     }
 
     /// Returns the present path of the file that `deletion` of `key` renamed, if it still exists.
@@ -84,11 +91,14 @@ impl Depot<'_> {
     ) -> Result<Option<String>> {
         let found = match start {
             None => self.find_new_paths(key, &[], None).await?,
-            Some(id) => {
-                self.follow_successors(key, vec![(self.prefix.get_key_path(key)?, id)]).await?
-            }
+            Some(id) => self.follow_version(key, id).await?,
         };
         Ok(found.get_only_path())
+    }
+
+    /// Returns the other paths to which the version `id` of `key` was renamed since.
+    pub(crate) async fn follow_version(&self, key: &str, id: VersionId) -> Result<NewPaths> {
+        self.follow_successors(key, vec![(self.prefix.get_key_path(key)?, id)]).await
     }
 
     /// Returns the paths of the file that left `key` in a deletion which nothing has undone, or which
@@ -139,6 +149,7 @@ impl Depot<'_> {
                 Continuation::Present if current_key != key => {
                     found.paths.push(self.prefix.get_relative_path(&path).into())
                 }
+                Continuation::Hidden => found.may_be_hidden = true,
                 Continuation::Present | Continuation::Deleted => {}
             }
         }
@@ -156,6 +167,7 @@ impl Depot<'_> {
         let ids: HashMap<_, _> = log.iter().map(|version| (version.id, version.file_id)).collect();
         let (mut content_ids, mut other_ids) = (HashSet::new(), HashSet::new());
         let (mut file_ids, mut hashes) = (HashSet::new(), HashSet::new());
+        let mut ending = Continuation::Deleted;
         for version @ Version { id, parents, deleted, .. } in log.iter().rev() {
             let follows_content = parents.iter().any(|id| content_ids.contains(id));
             if *id != start && !follows_content && !parents.iter().any(|id| other_ids.contains(id))
@@ -173,6 +185,10 @@ impl Depot<'_> {
                 if !successors.is_empty() {
                     return Ok(Continuation::Renamed(successors));
                 }
+                ending = match self.fetch_copies(version.change).await?.is_partial {
+                    true => Continuation::Hidden,
+                    false => Continuation::Deleted,
+                };
             }
             let is_continued =
                 if follows_content { parents.len() > 1 } else { hashes.contains(&version.hash) };
@@ -185,7 +201,7 @@ impl Depot<'_> {
             }
         }
         log.iter().flat_map(|version| &version.parents).for_each(|id| _ = content_ids.remove(id));
-        Ok(if content_ids.is_empty() { Continuation::Deleted } else { Continuation::Present })
+        Ok(if content_ids.is_empty() { ending } else { Continuation::Present })
     }
 
     pub(crate) async fn fetch_ancestry(&self, key: &str) -> Result<Ancestry> {

@@ -24,8 +24,15 @@ fn parse_patterns(bytes: &[u8]) -> io::Result<Vec<Pattern>> {
     if bytes.contains(&0) || bytes.starts_with(b"\xff\xfe") || bytes.starts_with(b"\xfe\xff") {
         return Err(io::Error::other("all or part of it is UTF-16; save it as UTF-8"));
     }
-    if !bytes.contains(&b'\n') && bytes.trim_ascii_end().contains(&b'\r') {
-        return Err(io::Error::other("its lines end with CR alone; save it with LF or CRLF"));
+    let lines = bytes.split_inclusive(|&byte| byte == b'\n');
+    // The usual patterns for macOS have a CR in a character class, as in `Icon[\r]`.
+    let has_inner_cr = |line: &[u8]| {
+        line.trim_ascii_end().windows(2).any(|pair| pair[0] == b'\r' && pair[1] != b']')
+    };
+    if lines.clone().any(has_inner_cr) {
+        return Err(io::Error::other(
+            "it has lines that end with CR alone; save it with LF or CRLF",
+        ));
     }
     // Patterns are folded like keys, so that they match in any case and normalization form.
     let fold_line = |(index, line): (usize, &[u8])| match std::str::from_utf8(line) {
@@ -35,7 +42,6 @@ fn parse_patterns(bytes: &[u8]) -> io::Result<Vec<Pattern>> {
             Err(io::Error::other(format!("line {} is not UTF-8; save it as UTF-8", index + 1)))
         }
     };
-    let lines = bytes.split_inclusive(|&byte| byte == b'\n');
     let text: String = lines.enumerate().map(fold_line).collect::<io::Result<_>>()?;
     Ok(gix_ignore::parse(text.as_bytes(), false).map(|(pattern, ..)| pattern).collect())
 }
@@ -133,6 +139,7 @@ mod tests {
         let texts = [
             &b"*.tmp\nBuild/\n!keep.tmp"[..],
             b"\xef\xbb\xbf*.tmp\r\n\r\n# caf\xe9\r\nBuild/ \r\n!keep.tmp\r\n",
+            b"Icon[\r]\nIcon\r\r\n*.tmp\nBuild/\n!keep.tmp\n",
         ];
         for text in texts {
             assert!(matches_path(text, "art/a.TMP", false));
@@ -160,6 +167,7 @@ mod tests {
             (b"*.tmp\r\na\0\r\0\n\0", "UTF-16"),
             (b"*.tmp\ncaf\xe9\n", "line 2 is not UTF-8"),
             (b"*.tmp\rBuild/\r", "CR alone"),
+            (b"*.tmp\rBuild/\r*.log\n", "CR alone"),
         ];
         for (text, cause) in cases {
             assert!(parse_patterns(text).unwrap_err().to_string().contains(cause), "{cause}");

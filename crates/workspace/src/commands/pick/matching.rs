@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use deltastore_client::Result;
+use deltastore_client::{Error, Result};
 use deltastore_model::{VersionId, fold_path};
 
 use crate::commands::merge::merge_versions;
@@ -87,6 +87,26 @@ async fn find_continuing_copy(
     Ok(None)
 }
 
+/// Returns the other path to which the version `id` of `key` was renamed. Fails if that path may be
+/// unreadable and `file` is a rename or a deletion, which would count as applied. An edit conflicts.
+async fn find_renamed_path(
+    depot: &Depot<'_>,
+    file: &FileSides,
+    key: &str,
+    id: VersionId,
+) -> Result<Option<String>> {
+    let (found, [base, theirs]) = (depot.follow_version(key, id).await?, file.get_saved_values());
+    if found.may_be_hidden && found.paths.is_empty() && (theirs.is_none() || theirs == base) {
+        return Err(Error::Workspace(format!(
+            "nothing was changed, because path={:?} may have moved to a path that the token may \
+             not read; ask a user who may read all of prefix={:?} to apply the change",
+            file.get_path().unwrap_or_default(),
+            depot.prefix.as_str()
+        )));
+    }
+    Ok(found.get_only_path())
+}
+
 /// Locates `file`, whose versions are those of the workspace's own prefix.
 pub async fn locate_own_file(
     workspace: &Workspace,
@@ -97,7 +117,7 @@ pub async fn locate_own_file(
         Location::from(observe_path(workspace, file.get_path().unwrap_or_default())?);
     let named = &location.working;
     if let Some(base) = file.base.as_ref().filter(|base| !has_file_id(named, base)) {
-        if let Some(path) = depot.follow_renames(&named.key, Some(base.source.id)).await? {
+        if let Some(path) = find_renamed_path(depot, file, &named.key, base.source.id).await? {
             location.working = observe_path(workspace, &path)?;
         } else if let Some(id) = find_other_content(file, named) {
             let ancestry = depot.fetch_ancestry(&named.key).await?;
@@ -146,7 +166,7 @@ pub async fn locate_branch_file(
     let absent = Location { working: named, is_unrelated: named_id.is_some() };
     if let Some(related) = contents.rfind(|version| descends_from(version.id, &file_ids)) {
         let key = depot.prefix.get_key(&related.path);
-        if let Some(path) = depot.follow_renames(&key, Some(related.id)).await? {
+        if let Some(path) = find_renamed_path(depot, file, &key, related.id).await? {
             return observe_path(workspace, &path).map(Into::into);
         }
         let working = observe_keys(workspace, [&*key])?.remove(0);
