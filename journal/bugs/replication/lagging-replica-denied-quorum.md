@@ -17,3 +17,5 @@ Waiting for the third replica at every difference was rejected: the replicas of 
 **Cost.** A few bytes for each partition in a reply, and a second attempt for a repair of over a second.
 
 **Tests.** `scenarios/quorums/lagging_replicas.rs`, and `returning_first_candidate_passes_on_a_command_whose_changes_it_lacks`.
+
+**Seeds that failed on the way.** 62,000,096: a `verify` got no answer in 10 s. By reading, its lookup and its verification each have a timeout of 8 s, also in `POST /v1/verify`. That is not fixed.
