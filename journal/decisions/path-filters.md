@@ -17,6 +17,12 @@ A check walks the trie with the set of nodes of the path and of its sources. A s
 A replica gets the nodes with exclusions under the listed directory, and their hash names the rights there. Scans follow the files, and ask the filter where a run of equal paths ends.
 
 The fixed point also denies paths that no branch has filled, such as `main/old/old/secret` after a branch of `main` into `main/old`. Such a file would be a copy after one more merge, so that is the safe side.
+The same holds for a branch that is made into `main` after `main` was branched: the older branch denies those paths too. The order of the mappings cannot exclude that, because imports and concurrent branches break it, and the rules do not know the depots' numbers.
+
+## Keys for workspaces
+
+A workspace needs the keys themselves, and a cycle makes them endless. To stop where the set of nodes repeats was wrong: N branches inside their source gave N! directories. To ask the depot for its directories would make each poll scan it, at every number.
+So the expansion enters a destination that leads to a cycle only if its mapping is older than those already followed, which gives the directories that the branches inherited. It reports the rest as permitted, and the nodes still check each path there.
 
 ## Bounds
 
@@ -24,7 +30,7 @@ Each bound denies, except the last.
 
 - Resolving one source takes at most 100,000 steps. Otherwise its destination is denied to every user with a denial.
 - A directory has at most 16,384 sources with exclusions, and those above one path have 16 times that together.
-- A workspace needs the keys themselves. Their expansion stops where a cycle repeats, and has a budget; past it a poll fails and names the remedy.
+- The expansion of a workspace's keys has a budget; past it a poll fails and names the remedy.
 
 ## Cost
 

@@ -27,6 +27,15 @@ pub(crate) enum Link {
     Unresolved,
 }
 
+/// A node with links.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Destination {
+    /// The index of its last mapping. A branch inherits only the branches with a lower one.
+    pub mapping_index: usize,
+    /// Whether its links lead to a cycle, so that its subtree may have no end.
+    pub is_recursive: bool,
+}
+
 /// The nodes' edges and links, each in one array. The edges of a node are sorted by name.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct PathGraph {
@@ -36,6 +45,9 @@ pub struct PathGraph {
     edges: Vec<(u32, NodeIndex)>,
     links: Vec<Link>,
     names: String,
+    /// Only a graph of `PathGraphBuilder` has them.
+    #[serde(skip)]
+    destinations: HashMap<NodeIndex, Destination>,
 }
 
 impl PathGraph {
@@ -75,6 +87,36 @@ impl PathGraph {
     pub(crate) fn get_links(&self, node: NodeIndex) -> &[Link] {
         let [(_, start), (_, end)] = self.get_bounds(node);
         &self.links[start as usize..end as usize]
+    }
+
+    pub(crate) fn find_destination(&self, node: NodeIndex) -> Option<Destination> {
+        self.destinations.get(&node).copied()
+    }
+
+    /// Returns for each node whether its edges and links lead to a cycle.
+    fn find_recursive_nodes(&self) -> Vec<bool> {
+        let node_count = self.get_node_count();
+        let mut predecessors = vec![Vec::new(); node_count];
+        let mut successor_counts = vec![0_usize; node_count];
+        for node in 0..node_count as NodeIndex {
+            let targets = self.get_links(node).iter().filter_map(|link| match link {
+                Link::Subtree(target) => Some(*target),
+                Link::Value(_) | Link::Unresolved => None,
+            });
+            for successor in self.list_child_nodes(node).chain(targets) {
+                predecessors[successor as usize].push(node as usize);
+                successor_counts[node as usize] += 1;
+            }
+        }
+        // Removes the nodes without a successor until none is left.
+        let mut pending = Vec::from_iter((0..node_count).filter(|&i| successor_counts[i] == 0));
+        while let Some(node) = pending.pop() {
+            for &predecessor in &predecessors[node] {
+                successor_counts[predecessor] -= 1;
+                pending.extend((successor_counts[predecessor] == 0).then_some(predecessor));
+            }
+        }
+        successor_counts.into_iter().map(|count| count > 0).collect()
     }
 
     /// Returns the children of `node` from the name `first_name` on.
@@ -244,6 +286,11 @@ impl<'a> PathGraphBuilder<'a> {
         for node in self.nodes {
             node.children.into_iter().for_each(|(name, child)| graph.push_edge(name, child));
             graph.finish_node(node.links);
+        }
+        let recursive_nodes = graph.find_recursive_nodes();
+        for (mapping_index, (_, node)) in self.mappings.into_iter().enumerate() {
+            let is_recursive = recursive_nodes[node as usize];
+            graph.destinations.insert(node, Destination { mapping_index, is_recursive });
         }
         graph
     }

@@ -283,7 +283,7 @@ impl Principal {
     /// Returns the unreadable ignore and lockable files that govern a readable path under `prefix`,
     /// in order of their folded paths. The user may read their contents, and nothing else of them.
     pub fn list_hidden_pattern_files(&self, prefix: &PathPrefix) -> Result<Vec<FilePath>> {
-        let (rights, is_complete) = self.list_read_rights(prefix.as_str(), RightsDetail::AllKeys);
+        let (rights, is_complete) = self.list_read_rights(prefix.as_str(), RightsDetail::ExactKeys);
         if !is_complete {
             return Err(create_key_count_error(prefix.as_str()));
         }

@@ -113,10 +113,18 @@ fn check_subtrees(principal: &Principal, paths: &[String], has_cycle: bool) {
         for path in &readable {
             assert!(groups.iter().any(|group| path.starts_with(group.as_str())), "{text} {path}");
         }
-        let Some(rights) = principal.describe_identity(text).rights.filter(|_| !has_cycle) else {
-            continue;
-        };
+        let Some(rights) = principal.describe_identity(text).rights else { continue };
         assert!(!rights.is_truncated);
+        if has_cycle {
+            // The keys may include more, but omit no permitted file and hide no denial entirely.
+            for path in selected {
+                let (reads, writes) = get_rights(principal, path);
+                assert!(!reads || rights.read.contains(path), "{text} {path}");
+                assert!(!writes || rights.write.contains(path), "{text} {path}");
+            }
+            assert!(hidden.is_empty() || !rights.read.contains_all(text), "{text}");
+            continue;
+        }
         assert_eq!(rights.read.contains_all(text), principal.can_read_all(&prefix), "{text}");
         assert_eq!(rights.read.contains_any(text), principal.can_read_under(text), "{text}");
         for path in selected {
@@ -199,6 +207,41 @@ fn cyclic_mappings_deny_only_copies_and_expand_within_a_budget() {
     assert!(read.contains("game/main/old/a") && !read.contains("game/main/old/secret/a"));
     let error = principal.describe_complete_identity("game/vendor/").unwrap_err();
     assert!(error.message.contains("access remove-branch"), "{error}");
+}
+
+#[test]
+fn branch_inside_its_source_lists_the_denials_of_only_the_older_branches() {
+    let mut edits =
+        Vec::from_iter((1..=200).map(|index| add_branch("game", &format!("game/r{index}"))));
+    edits.push(add_rule(Effect::Deny, Right::Read, "game/secret"));
+    let principal = create_principal(&create_rule_set(&edits), false, &[""]);
+    let list_denied = |prefix: &str| {
+        let read = principal.describe_complete_identity(prefix).unwrap().rights.unwrap().read;
+        let keys = read.list_keys(prefix).filter(|(key, value)| !value && key.ends_with('/'));
+        Vec::from_iter(keys.map(|(key, _)| key[prefix.len()..].to_owned()))
+    };
+    assert_eq!(list_denied("game/r1/"), ["secret/"]);
+    assert_eq!(list_denied("game/r3/"), ["r1/secret/", "r2/r1/secret/", "r2/secret/", "secret/"]);
+    assert_eq!(list_denied("game/r12/").len(), 1 << 11);
+    assert_eq!(list_denied("game/r1/r5/"), ["secret/"]);
+    assert_eq!(get_rights(&principal, "game/r1/r5/secret/a"), (false, false));
+    assert!(principal.list_hidden_pattern_files(&PathPrefix::parse("game/r1/").unwrap()).is_ok());
+}
+
+#[test]
+fn keys_include_a_grant_at_any_depth_of_a_branch_inside_its_denied_source() {
+    let rule_set = create_rule_set(&[
+        add_branch("game", "game/old"),
+        add_rule(Effect::Deny, Right::Read, "game"),
+        add_rule(Effect::Grant, Right::Write, "game/props"),
+        add_rule(Effect::Grant, Right::Write, "game/old"),
+    ]);
+    let principal = create_principal(&rule_set, false, &[""]);
+    let read = principal.describe_complete_identity("game/").unwrap().rights.unwrap().read;
+    for path in ["game/props/a", "game/old/props/a", "game/old/old/old/props/a"] {
+        assert!(get_rights(&principal, path).0 && read.contains(path), "{path}");
+    }
+    assert!(!read.contains("game/a") && !read.contains("game/old/a"));
 }
 
 #[test]
