@@ -10,6 +10,26 @@
 | **Histogram, on ranges of up to 2,048 lines between unique lines** | Chosen. |
 
 A longer text is split at the longest ordered sequence of lines that are unique in both versions, at most four levels deep. A long range without such a line gets the library's Myers diff, as in git.
-Above 512 changed lines that diff takes any alignment, so a merge treats the range as one hunk, and `blame` and `diff` keep the alignment.
+
+**Two alignments.** A tester broke the first version, which merged on that diff alone, with a tile map: one side moves the only spawn tile, the diff takes it as an anchor, and the other side's tile lands four rows away (6 of 30 random cases; 1 with Myers).
+Lines cannot tell that from a record that has moved. So a merge also applies the Myers diffs. If that result is clean and different, only the lines that both diffs match count as unchanged, which gives a conflict.
+
+| 10,000 scenes of similar records | conflicts | wrong |
+|---|---|---|
+| `git merge` | 968 | 7 |
+| histogram alone | 968 | 7 |
+| always only the common matches | 1,088 | 6 |
+| **common matches if the clean results differ** | 1,019 | 6 |
+
+None of ours is wrong where git is right.
+
+| CPU s to merge a mesh of 56 MB, once, on a busy machine | `merge_texts` | `git merge-file`, histogram |
+|---|---|---|
+| one line | 2.3 | 3.7 |
+| all line ends | 2.5 | 5.6 |
+| other vertices | 2.3 | 3.8 |
+| also shuffled faces | 14.8 | 4.6 |
+
+The last row, which is the Myers diff's worst case, misses the goal of twice git's time.
 
 The wrong guess was that the library's histogram diff is bounded because it falls back to Myers. It does that only for frequent lines.

@@ -29,7 +29,7 @@ pub use self::names::{
 };
 pub use self::paths::quote_argument;
 pub use self::plan::constraints::LockableRules;
-pub use self::plan::line_diff::{Hunk, InexactRange, diff_lines};
+pub use self::plan::line_diff::{Hunk, diff_lines};
 pub use self::plan::merge::PickPolicy;
 pub use self::plan::merge_trees::{
     Merged, MergedFile, MergedTree, PathConflict, Side, merge_trees,

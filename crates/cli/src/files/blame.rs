@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use deltastore_client::{Client, Version, VersionReference, list_predecessors};
 use deltastore_model::{ChangeId, FilePath, VersionId};
-use deltastore_workspace::{InexactRange, diff_lines, split_lines};
+use deltastore_workspace::{diff_lines, split_lines};
 use jiff::Timestamp;
 use serde::Serialize;
 
@@ -41,7 +41,7 @@ type PendingLines = (Vec<u8>, Vec<(usize, usize)>);
 /// Returns for each line of `new` its index in `old`, if it has one.
 fn match_lines(old: &[u8], new: &[u8]) -> Vec<Option<usize>> {
     let (mut old_index, mut matches) = (0, Vec::new());
-    for hunk in diff_lines(old, new, InexactRange::Align) {
+    for hunk in diff_lines(old, new) {
         matches.extend((old_index..hunk.old.start).map(Some));
         matches.resize(hunk.new.end, None);
         old_index = hunk.old.end;

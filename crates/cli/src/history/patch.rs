@@ -3,7 +3,7 @@
 use std::fmt::Write;
 use std::ops::Range;
 
-use deltastore_workspace::{InexactRange, diff_lines, split_lines};
+use deltastore_workspace::{diff_lines, split_lines};
 
 const CONTEXT_LINE_COUNT: usize = 3;
 
@@ -37,7 +37,7 @@ fn quote_name(name: String) -> String {
 pub fn format_patch(path: &str, [from, to]: [&[u8]; 2]) -> String {
     let [old_name, new_name] = ["a", "b"].map(|side| quote_name(format!("{side}/{path}")));
     let mut patch = format!("--- {old_name}\n+++ {new_name}\n");
-    let hunks = diff_lines(from, to, InexactRange::Align);
+    let hunks = diff_lines(from, to);
     let [old, new] = [from, to].map(|text| Vec::from_iter(split_lines(text)));
     for group in
         hunks.chunk_by(|left, right| right.old.start - left.old.end <= 2 * CONTEXT_LINE_COUNT)

@@ -12,8 +12,6 @@ use gix_imara_diff::{Algorithm, Diff, InternedInput, Token};
 /// The most lines of both versions together that the histogram diff gets.
 const HISTOGRAM_LINES_MAX: usize = 2048;
 const SPLIT_DEPTH_MAX: usize = 4;
-/// With more changed lines, the Myers diff ends its search and takes any alignment.
-const EXACT_MYERS_LINES_MAX: u32 = 512;
 
 /// The line indexes `old` are replaced by `new`.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,22 +20,60 @@ pub struct Hunk {
     pub new: Range<usize>,
 }
 
-/// What becomes of a long range with many changes and no unique line.
-#[derive(Clone, Copy, PartialEq)]
-pub enum InexactRange {
-    /// Equal lines are matched, although they may be those of different records.
-    Align,
-    /// It is one hunk, so every other edit of it conflicts.
-    Replace,
+/// Returns the hunks in order. At least one unchanged line separates two of them.
+pub fn diff_lines(old: &[u8], new: &[u8]) -> Vec<Hunk> {
+    if old == new { Vec::new() } else { diff_anchored(&intern_lines(old, new)) }
 }
 
-/// Returns the hunks in order. At least one unchanged line separates two of them.
-pub fn diff_lines(old: &[u8], new: &[u8], inexact_range: InexactRange) -> Vec<Hunk> {
-    let mut differ = Differ { inexact_range, hunks: Vec::new() };
-    if old != new {
-        differ.diff_range(&InternedInput::new(byte_lines(old), byte_lines(new)), [0, 0], 0);
+/// Two diffs of one pair of texts. A unique line among repeated ones may have moved, or the lines around
+/// it may have, and each diff assumes one of those.
+pub struct Alignments {
+    /// The result of `diff_lines`.
+    pub anchored: Vec<Hunk>,
+    pub shortest: Vec<Hunk>,
+    line_counts: [usize; 2],
+}
+
+impl Alignments {
+    pub fn compute(old: &[u8], new: &[u8]) -> Self {
+        let (input, mut shortest) = (intern_lines(old, new), Differ::default());
+        shortest.run_algorithm(Algorithm::Myers, &input, [0, 0]);
+        let line_counts = [input.before.len(), input.after.len()];
+        Self { anchored: diff_anchored(&input), shortest: shortest.hunks, line_counts }
     }
+
+    /// Returns the diff in which a line is unchanged only if both match it alike.
+    pub fn compute_common(&self) -> Vec<Hunk> {
+        let [anchored, shortest] =
+            [&self.anchored, &self.shortest].map(|hunks| list_matches(hunks, self.line_counts));
+        let common = (anchored.zip(shortest).enumerate())
+            .filter_map(|(old, (new, other))| Some([old, new.filter(|_| new == other)?]));
+        let (mut next, mut hunks) = ([0, 0], Vec::new());
+        for [old_end, new_end] in common.chain([self.line_counts]) {
+            let [old_start, new_start] = std::mem::replace(&mut next, [old_end + 1, new_end + 1]);
+            let hunk = Hunk { old: old_start..old_end, new: new_start..new_end };
+            hunks.extend((!hunk.old.is_empty() || !hunk.new.is_empty()).then_some(hunk));
+        }
+        hunks
+    }
+}
+
+fn intern_lines<'a>(old: &'a [u8], new: &'a [u8]) -> InternedInput<&'a [u8]> {
+    InternedInput::new(byte_lines(old), byte_lines(new))
+}
+
+fn diff_anchored(input: &InternedInput<&[u8]>) -> Vec<Hunk> {
+    let mut differ = Differ::default();
+    differ.diff_range(input, [0, 0], 0);
     differ.hunks
+}
+
+/// Returns for each old line its new index, if it has one. `ends` are the numbers of lines.
+fn list_matches(hunks: &[Hunk], ends: [usize; 2]) -> impl Iterator<Item = Option<usize>> {
+    let (last, mut start) = (Hunk { old: ends[0]..ends[0], new: ends[1]..ends[1] }, 0);
+    hunks.iter().cloned().chain([last]).flat_map(move |Hunk { old, new }| {
+        (std::mem::replace(&mut start, new.end)..new.start).map(Some).chain(old.map(|_| None))
+    })
 }
 
 /// How often each version has a line, up to 255.
@@ -82,8 +118,8 @@ fn find_anchors<T>(input: &InternedInput<T>, counts: &LineCounts) -> Vec<[usize;
     anchors
 }
 
+#[derive(Default)]
 struct Differ {
-    inexact_range: InexactRange,
     hunks: Vec<Hunk>,
 }
 
@@ -138,17 +174,8 @@ impl Differ {
     ) {
         let mut diff = Diff::compute(algorithm, input);
         diff.postprocess_no_heuristic(input);
-        let mut hunks = Vec::from_iter(diff.hunks());
-        if self.inexact_range == InexactRange::Replace
-            && algorithm == Algorithm::Myers
-            && diff.count_removals() + diff.count_additions() > EXACT_MYERS_LINES_MAX
-            && let [first, .., last] = &mut hunks[..]
-        {
-            (first.before.end, first.after.end) = (last.before.end, last.after.end);
-            hunks.truncate(1);
-        }
         let convert_range = |range: Range<u32>| range.start as usize..range.end as usize;
-        for hunk in hunks {
+        for hunk in diff.hunks() {
             self.add_hunk(starts, convert_range(hunk.before), convert_range(hunk.after));
         }
     }
@@ -180,8 +207,8 @@ mod tests {
                     _ => new.swap(0, index),
                 }
             }
-            for inexact_range in [InexactRange::Align, InexactRange::Replace] {
-                let hunks = diff_lines(&join_lines(&old), &join_lines(&new), inexact_range);
+            let alignments = Alignments::compute(&join_lines(&old), &join_lines(&new));
+            for hunks in [alignments.compute_common(), alignments.anchored, alignments.shortest] {
                 assert!(hunks.windows(2).all(|pair| pair[0].old.end < pair[1].old.start));
                 let mut patched = old.clone();
                 for hunk in hunks.into_iter().rev() {
@@ -197,17 +224,20 @@ mod tests {
     fn a_change_of_every_other_line_of_a_long_text_is_aligned() {
         let old = Vec::from_iter(0..600_000);
         let new = Vec::from_iter(old.iter().map(|value| value + value % 2 * 1_000_000));
-        let hunks = diff_lines(&join_lines(&old), &join_lines(&new), InexactRange::Replace);
+        let hunks = Alignments::compute(&join_lines(&old), &join_lines(&new)).compute_common();
         let lines = (1..600_000).step_by(2).map(|index| index..index + 1);
         assert!(hunks.into_iter().eq(lines.map(|old| Hunk { new: old.clone(), old })));
     }
 
     #[test]
-    fn many_changes_without_a_unique_line_are_one_hunk_for_a_merge() {
-        let mut random = StdRng::seed_from_u64(1);
-        let [old, new] =
-            [(); 2].map(|()| join_lines(&[(); 4000].map(|()| random.random_range(0..8))));
-        assert_eq!(diff_lines(&old, &new, InexactRange::Replace).len(), 1);
-        assert!(diff_lines(&old, &new, InexactRange::Align).len() > 100);
+    fn the_lines_that_a_unique_line_has_passed_are_changed_for_a_merge() {
+        let [old, new] = [10, 20].map(|index| {
+            join_lines(&Vec::from_iter((0..100).map(|other| u32::from(other == index))))
+        });
+        let hunks = Alignments::compute(&old, &new).compute_common();
+        assert!(
+            (10..=20).all(|index| hunks.iter().any(|hunk| hunk.old.contains(&index))),
+            "{hunks:?}"
+        );
     }
 }

@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use deltastore_client::is_text;
 
-use crate::plan::line_diff::{InexactRange, diff_lines};
+use crate::plan::line_diff::{Alignments, Hunk};
 use crate::state::file::FileMode;
 
 const FIRST_MARKER: &[u8] = b"<<<<<<< ours";
@@ -94,15 +94,32 @@ fn mask_conflicts(marked: &[u8]) -> Vec<u8> {
 }
 
 /// Applies the edit from `base` to `theirs` to `ours`. Different edits of the same or of adjacent lines
-/// conflict. Markers get the line ending of `ours`.
+/// conflict, and so does an edit for which two alignments give different clean results. Markers get the
+/// line ending of `ours`.
 pub fn merge_texts(base: &[u8], ours: &[u8], theirs: &[u8]) -> MergedText {
-    let has_crlf = split_lines(ours).next().is_some_and(|line| line.ends_with(b"\r\n"));
-    let line_ending: &[u8] = if has_crlf { b"\r\n" } else { b"\n" };
     let masked =
         (has_conflict_markers(ours) && !has_conflict_markers(base)).then(|| mask_conflicts(ours));
-    let mut hunks = [masked.as_deref().unwrap_or(ours), theirs]
-        .map(|side| diff_lines(base, side, InexactRange::Replace).into_iter().peekable());
-    let (base, sides) = (IndexedText::new(base), [ours, theirs].map(IndexedText::new));
+    let sides =
+        [masked.as_deref().unwrap_or(ours), theirs].map(|side| Alignments::compute(base, side));
+    let texts = [base, ours, theirs].map(IndexedText::new);
+    let merged = merge_hunks(&texts, sides.each_ref().map(|side| &side.anchored[..]));
+    if sides.iter().all(|side| side.anchored == side.shortest) {
+        return merged;
+    }
+    let other = merge_hunks(&texts, sides.each_ref().map(|side| &side.shortest[..]));
+    if other.has_conflicts || other == merged {
+        return merged;
+    }
+    let common = sides.each_ref().map(Alignments::compute_common);
+    merge_hunks(&texts, common.each_ref().map(Vec::as_slice))
+}
+
+/// Applies `hunks`, which lead from `base` to each of `sides`.
+fn merge_hunks([base, sides @ ..]: &[IndexedText; 3], hunks: [&[Hunk]; 2]) -> MergedText {
+    let ours = sides[0].bytes;
+    let has_crlf = split_lines(ours).next().is_some_and(|line| line.ends_with(b"\r\n"));
+    let line_ending: &[u8] = if has_crlf { b"\r\n" } else { b"\n" };
+    let mut hunks = hunks.map(|side| side.iter().peekable());
     // `shifts` is the number of lines that each side has gained before the base's line `end`.
     let (mut merged, mut end, mut shifts) = (MergedText::default(), 0, [0_isize; 2]);
     while let Some(start) = hunks.iter_mut().filter_map(|side| Some(side.peek()?.old.start)).min() {
@@ -260,11 +277,28 @@ mod tests {
             String::from_iter(names.iter().map(format_record)).into_bytes()
         };
         let [base, ours] = [["sword", "bow", "club", "spear"], ["sword", "axe", "bow", "spear"]];
-        let theirs = format_records(&base, "bow");
-        let merged = merge_texts(&format_records(&base, ""), &format_records(&ours, ""), &theirs);
-        assert_eq!(
-            merged,
-            MergedText { bytes: format_records(&ours, "bow"), has_conflicts: false }
+        let merge_edit = |name| {
+            let theirs = format_records(&base, name);
+            merge_texts(&format_records(&base, ""), &format_records(&ours, ""), &theirs)
+        };
+        // The bow has moved down, or the records have swapped their names.
+        assert!(merge_edit("bow").has_conflicts);
+        let bytes = format_records(&ours, "spear");
+        assert_eq!(merge_edit("spear"), MergedText { bytes, has_conflicts: false });
+    }
+
+    #[test]
+    fn a_moved_unique_line_shifts_no_other_edit() {
+        let format_tiles = |tiles: &[(usize, u8)]| {
+            let mut text = b"0\n".repeat(4096);
+            tiles.iter().for_each(|&(index, value)| text[2 * index] = value);
+            text
+        };
+        let sides = [&[(1000, b'9')][..], &[(1256, b'9')], &[(1000, b'9'), (3000, b'7')]];
+        let [base, ours, theirs] = sides.map(format_tiles);
+        let merged = merge_texts(&base, &ours, &theirs);
+        assert!(
+            merged.has_conflicts || merged.bytes == format_tiles(&[(1256, b'9'), (3000, b'7')])
         );
     }
 
