@@ -68,17 +68,16 @@ impl Backup {
         let bytes = fs::read(path)?;
         let ((scope, records), rest) =
             postcard::take_from_bytes::<(PurgeScope, Vec<ChangeRecord>)>(&bytes)?;
-        let purging_id = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
-        let applies = if scope.history_id == HistoryId::default() {
-            // A cluster that was never restored has no version of another one.
-            snapshot.history_id == scope.history_id
-                && cluster_id.zip(purging_id).is_none_or(|(own_id, id): (_, u32)| own_id == id)
-        } else {
-            // Only a backup after the purge can be of a history that has undone it.
-            let precedes = |record: &ChangeRecord| {
-                snapshot.time.as_microsecond() < record.stamp.time_us as i64
-            };
-            snapshot.history_id == scope.history_id || records.iter().all(precedes)
+        let purging_id =
+            (!rest.is_empty()).then(|| postcard::from_bytes::<u32>(rest)).transpose()?;
+        let is_same_history = snapshot.history_id == scope.history_id;
+        // Only a backup after the purge can be of a history that has undone it.
+        let precedes =
+            |record: &ChangeRecord| snapshot.time.as_microsecond() < record.stamp.time_us as i64;
+        let applies = match cluster_id.zip(purging_id) {
+            // Another cluster may have rehearsed the purge on a restored copy.
+            Some((own_id, id)) => own_id == id && (is_same_history || records.iter().all(precedes)),
+            None => is_same_history,
         };
         for id in scope.version_ids.into_iter().filter(|_| applies) {
             if self.catalog.get_version(id)?.is_some() {

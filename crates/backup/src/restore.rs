@@ -257,12 +257,12 @@ impl Restore<'_> {
     }
 
     /// Leaves out each request for a tag whose manifest is damaged, because nothing could repair or purge
-    /// it, and each that could come to own a name that it was refused. `is_owner_known` tells that the
-    /// requests without a number have no unknown rival.
+    /// it, and each that could come to own a name that it was refused. Unless the backup `is_whole`,
+    /// its log may have lost the order of the requests.
     fn omit_damaged_tags(
         &mut self,
         damaged_ids: &BTreeSet<ContentId>,
-        is_owner_known: impl Fn(&[Version]) -> bool,
+        is_whole: bool,
     ) -> Result<()> {
         for requests in self.backup.list_tag_requests()? {
             let owner_id = self.backup.find_tag_owner(&requests)?;
@@ -275,7 +275,7 @@ impl Restore<'_> {
                 }
             }
             if !self.find_damaged_versions(&candidates, damaged_ids)?.is_empty()
-                || (owner_id.is_none() && !is_owner_known(&candidates))
+                || (owner_id.is_none() && !is_whole && candidates.len() > 1)
             {
                 omitted_ids.extend(requests.iter().map(|request| request.change_id));
             }
@@ -397,9 +397,7 @@ impl Backup {
         restore.was_finished = was_finished;
         let damaged_ids = restore.send_contents(progress, report).await?;
         restore.send_empty_contents(&(&absent_ids | &damaged_ids)).await?;
-        restore.omit_damaged_tags(&damaged_ids, |requests| {
-            is_whole || (requests.len() == 1 && !has_lost_system_records)
-        })?;
+        restore.omit_damaged_tags(&damaged_ids, is_whole)?;
 
         let (mut version_count, mut damaged_versions) = (0, Vec::new());
         let mut uncopied_versions = Vec::new();

@@ -4,7 +4,7 @@ import pytest
 
 from backup.test_backup import restore_in_place
 from backup.test_backup_damage import flip_bit
-from operations import create_user, open_dev, run_cli
+from operations import create_user, open_dev, run_cli, send_json
 
 SECRET_PATH = "game/secret/plan"
 
@@ -30,9 +30,11 @@ async def test_damaged_record_discloses_no_denied_or_purged_file(tmp_path, marke
             await admin.save_file(path, path.encode())
         await run_cli(admin, "group", "add", "early-group", "bob")
         await run_cli(admin, "access", "deny", "user:ada", "game/secret")
+        await run_cli(admin, "branch", "create", "game/secret", "game/branch")
         await run_cli(admin, "backup", "create", backup)
         elsewhere = {"DELTASTORE_CONFIG_DIR": str(tmp_path / "other-machine")}
         await run_cli(admin, "purge", "game/leak", "-m", "purge-reason", "--yes", **elsewhere)
+        await send_json(admin, "PUT", "/v1/tags/game/later", prefix="game/")
         await run_cli(admin, "backup", "create", backup)
         (log,) = backup.glob("catalog-*.log")
         flip_bit(log, log.read_bytes().index(marker))
@@ -47,6 +49,11 @@ async def test_damaged_record_discloses_no_denied_or_purged_file(tmp_path, marke
         ada = await create_user(admin, read=["game/"])
         statuses = [await get_status(ada, p) for p in (SECRET_PATH, "game/leak", "game/public")]
         assert statuses == ([403, 410, 200] if has_copy else [403] * 3)
+        assert len((await run_cli(admin, "tag", "list"))["tags"]) == 1
+        rules = await run_cli(admin, "access", "list")
+        assert {branch["destination"].rstrip("/") for branch in rules["branches"]} == {
+            "game/branch"
+        }
 
 
 async def test_purge_after_a_restore_applies_to_the_same_backup(tmp_path):
@@ -68,5 +75,16 @@ async def test_purge_in_another_cluster_does_not_apply(tmp_path):
         assert len({reply.get_json(201)["id"] for reply in replies}) == 1
         await run_cli(clients[0], "backup", "create", tmp_path)
         await run_cli(clients[1], "purge", "game/a", "--yes")
+        await restore_in_place(production, tmp_path)
+        assert await get_status(clients[0], "game/a") == 200
+
+
+async def test_purge_that_is_rehearsed_on_a_restored_copy_does_not_apply(tmp_path):
+    async with open_dev() as production, open_dev() as rehearsal:
+        clients = [cluster.nodes[0].client for cluster in (production, rehearsal)]
+        version = await clients[0].save_file("game/a", b"1")
+        await run_cli(clients[0], "backup", "create", tmp_path)
+        await run_cli(clients[1], "backup", "restore", tmp_path)
+        await run_cli(clients[1], "purge", "game/a", "--version", version["id"], "--yes")
         await restore_in_place(production, tmp_path)
         assert await get_status(clients[0], "game/a") == 200
