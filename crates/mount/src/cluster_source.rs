@@ -26,6 +26,8 @@ const POSITION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The first listings of a tree use its own number, so that a short job does not wait for the difference
 /// from the shared one. Only the catalog's replicas can build those pages, and no other mount uses them.
 const UNSHARED_LISTING_COUNT: usize = 16;
+/// Each level nests a future on the stack, so deeper directories get listings of their own.
+const SUBLEVEL_DEPTH_MAX: usize = 32;
 
 pub struct ClusterSource {
     client: Client,
@@ -140,7 +142,7 @@ impl ClusterSource {
         };
         // The directory has been denied since its parent was listed.
         let listing = ignore_error(listing, ErrorCode::Forbidden)?.unwrap_or_default();
-        let level = self.convert_listing(view, path, listing).await?;
+        let level = self.convert_listing(view, path, listing, 0).await?;
         if self.position_check_time.lock().elapsed() >= POSITION_CHECK_INTERVAL {
             self.check_position(tree).await?;
         }
@@ -153,9 +155,13 @@ impl ClusterSource {
         mounted: &'a TreeView,
         path: &'a str,
         listing: DirectoryListing,
+        depth: usize,
     ) -> BoxFuture<'a, Result<Level>> {
         let TreeView { client, tree, lockable_files, .. } = mounted;
-        let DirectoryListing { files, subdirectories, sublistings } = listing;
+        let DirectoryListing { files, subdirectories, mut sublistings } = listing;
+        if depth == SUBLEVEL_DEPTH_MAX {
+            sublistings.clear();
+        }
         let convert_file = |ListedFile { path, heads }| match convert_heads(tree, &heads)? {
             FileValue::Content(version, mode) => {
                 Some((version.reference.path.clone(), FileValue::Content(version, mode)))
@@ -167,7 +173,8 @@ impl ClusterSource {
             let mut sublevels = Vec::with_capacity(sublistings.len());
             for (name, sublisting) in subdirectories.iter().zip(sublistings) {
                 sublevels.push(
-                    self.convert_listing(mounted, &format!("{path}{name}/"), sublisting).await?,
+                    self.convert_listing(mounted, &format!("{path}{name}/"), sublisting, depth + 1)
+                        .await?,
                 );
             }
             let files = files.into_iter().filter_map(convert_file).collect();
