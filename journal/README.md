@@ -37,6 +37,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The depot log](decisions/depot-log.md)
 - [Composing and inverting stored deltas](decisions/derived-deltas.md)
 - [When a disk fault has ended](decisions/disk-fault-end.md)
+- [When an emptied replica counts](decisions/emptied-replicas.md)
 - [Erased sites, forgotten epochs and diverged logs](decisions/erased-sites.md)
 - [Failover: wait for a silent node once](decisions/failover.md)
 - [Admission: one kind of budget, shared between users](decisions/fair-admission.md)
@@ -53,6 +54,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Which purges an import obeys](decisions/import-purges.md)
 - [Marking incomplete changes](decisions/incomplete-changes.md)
 - [Staging large changes](decisions/large-changes.md)
+- [The line diff](decisions/line-diff.md)
 - [Refusing a save over a lock](decisions/locked-saves.md)
 - [A lost version never succeeds a head that its workspace has not had](decisions/lost-versions-without-clocks.md)
 - [What the manual contains](decisions/manual.md)
@@ -67,6 +69,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [One stream for a save](decisions/one-stream.md)
 - [Overload: shed on the backlog, not on the requests in progress](decisions/overload.md)
 - [Parity inside a site](decisions/parity.md)
+- [Rights as a graph of paths](decisions/path-filters.md)
 - [The number that a sync reports](decisions/poll-number.md)
 - [A caching proxy that shares what equal rights may read](decisions/proxy.md)
 - [What an unattended purge selects](decisions/purge-selection.md)
@@ -77,6 +80,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Recompression beside saves](decisions/recompression.md)
 - [One revision of the record format](decisions/record-format-3.md)
 - [The order of repair, and lost contents](decisions/repair-order-and-loss.md)
+- [Retaining superseded encodings](decisions/retained-encodings.md)
 - [A returning node](decisions/returning-node.md)
 - [Save As, copies and moves](decisions/save-as.md)
 - [The save path: who coordinates, and what a round trip buys](decisions/save-protocol.md)
@@ -112,6 +116,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Restoring deflate streams with vector instructions](decisions/vector-restore.md)
 - [The web page: directories and large downloads](decisions/web-page.md)
 - [Working files](decisions/working-files.md)
+- [Workspaces: one gate for unfinished operations](decisions/workspace-gate.md)
 - [Locks in workspaces](decisions/workspace-locks.md)
 - [Workspaces: one planner and one executor](decisions/workspace-planner.md)
 - [Workspace state and crash safety](decisions/workspace-state.md)
@@ -160,16 +165,27 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 ### access
 
 - [A content disk that missed a replacement of the keys was refused](bugs/access/absent-disk-after-new-keys.md)
+- [Branches inside their source blocked the workspaces of a denied user](bugs/access/branches-inside-their-source-block-workspaces.md)
 - [The chain depth confirmed a guess at a hidden content](bugs/access/chain-depth-confirms-hidden-content.md)
 - [Pages disclosed hidden files](bugs/access/cursors-disclose-hidden-files.md)
+- [A denial applied to admins](bugs/access/denial-limits-admin.md)
+- [Denials were copied into every branch, in one pass and for each token](bugs/access/denials-copied-into-branches.md)
+- [A lock on a denied path blocked the release of all others](bugs/access/denied-lock-blocks-releases.md)
+- [A restricted save put a file in place of a denied directory](bugs/access/file-above-denied-path.md)
+- [A token that had filled the disks could not be revoked](bugs/access/full-disks-refuse-revocation.md)
 - [A lost or rejoined site accepted revoked tokens and served purged content](bugs/access/lost-site-ignores-revocation.md)
+- [Many tokens or revocations made `token revoke --user` and `site mark-lost` fail for good](bugs/access/many-records-stop-revocation-and-mark-lost.md)
 - [After new keys, a node refused its own data directory](bugs/access/new-keys-refuse-own-directory.md)
 - [A path that matches nothing was accepted](bugs/access/path-that-matches-nothing.md)
 - [A poll confirmed the id of a hidden change](bugs/access/poll-finds-hidden-change.md)
 - [A refused branch kept its mapping of denials](bugs/access/refused-branch-keeps-mapping.md)
+- [A revocation did not name a node that was removed while cut off](bugs/access/removed-node-accepts-revoked-token.md)
 - [A token for one subdirectory took no lock and had no ignore rules](bugs/access/restricted-token-skips-lock.md)
 - [A save that is repeated after a replacement of the keys becomes a second version](bugs/access/retry-after-new-secret.md)
+- [A mount with a revoked token served a cached file](bugs/access/revoked-mount-reads-cached-file.md)
 - [A revoked token marks a site lost](bugs/access/revoked-token-marks-site-lost.md)
+- [Rights changed between two requests, and files stayed absent or old](bugs/access/rights-change-between-requests.md)
+- [A shelf passed the rules for paths and sizes](bugs/access/shelf-passes-policies.md)
 - [`token list` shows the tokens of a replaced secret as valid](bugs/access/token-list-after-new-secret.md)
 - [`token revoke --user` misses a token, or covers a later one](bugs/access/user-revocation-misses-token.md)
 - [The revocation of a user was never confirmed](bugs/access/user-revocation-times-out.md)
@@ -192,8 +208,12 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A backup lacked closed times and undecided locks](bugs/backup/backup-votes.md)
 - [A backup without two sites was reported as complete](bugs/backup/backup-without-two-sites.md)
 - [A scrub forgot damage beyond 100,000 contents](bugs/backup/damage-beyond-limit.md)
+- [One damaged record of a backup undid a purge, every later denial, or a tag's ownership](bugs/backup/damaged-record-undoes-purge-or-denial.md)
 - [After a damaged restore, a number named another tree](bugs/backup/damaged-restore-shifts-numbers.md)
 - [`changes --follow` skipped the changes after a restore](bugs/backup/follower-skips-changes-after-restore.md)
+- [`backup get` could not read a shelved version](bugs/backup/get-of-shelved-version.md)
+- [A failed `backup create` made the restore omit an intact tag](bugs/backup/interrupted-run-drops-tag.md)
+- [A restore missed a purge of its machine, or applied one of another cluster](bugs/backup/local-purge-has-wrong-scope.md)
 - [One lost content stopped every backup](bugs/backup/lost-content-stops-backup.md)
 - [A restore reported success after another had replaced it](bugs/backup/replaced-restore-reports-success.md)
 - [`backup restore` failed with "is not in this restore"](bugs/backup/restore-acknowledges-unsynced-mark.md)
@@ -206,10 +226,22 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A site that missed a restore stopped the restored cluster](bugs/backup/returning-site-stops-restored-cluster.md)
 - [A backup failed on a volume without directory `fsync`](bugs/backup/volume-without-directory-sync.md)
 
+### blender
+
+- [The add-on kept locks, and never updated a scene that is not lockable](bugs/blender/locks-and-updates.md)
+- [The add-on discarded or misattributed a recovered scene](bugs/blender/recovered-scene.md)
+- [Save Copy turned the add-on's check for other writers off](bugs/blender/save-copy.md)
+
+### branches
+
+- [A lagging site listed an ancestry without its branch](bugs/branches/ancestry-at-lagging-site.md)
+
 ### clients
 
+- [A build got a wrong tree from a mount](bugs/clients/build-gets-wrong-tree-from-mount.md)
 - [The content cache deleted a user's directory, and could be saved](bugs/clients/cache-owns-common-directory-name.md)
 - [A command waited forever on one dead connection](bugs/clients/dead-connection.md)
+- [A file 350 directories deep crashed the mount](bugs/clients/deep-directory-crashes-mount.md)
 - [Clients forced a retry over a lock](bugs/clients/forced-retry.md)
 - [`get` failed while its site was receiving the version](bugs/clients/get-behind-slow-transfer.md)
 - [`get -o /dev/stdout` replaced a log](bugs/clients/get-to-descriptor.md)
@@ -221,6 +253,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A put repeated after an upgrade made a second head](bugs/clients/put-repeated-after-upgrade.md)
 - [`put` sends one request for each other head](bugs/clients/put-requests-each-other-head.md)
 - [Python gave empty trees for some prefixes](bugs/clients/python-prefixes.md)
+- [Python stored a link as a file, and omitted files](bugs/clients/python-stores-or-returns-wrong-files.md)
 - [Python failed saves that progressed](bugs/clients/python-timeouts.md)
 - [Small files made no progress on a link that resets](bugs/clients/small-files-on-resetting-link.md)
 
@@ -304,6 +337,16 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A purge stopped an import for good](bugs/git-import/purge-stops-import.md)
 - [A text that quotes an LFS pointer was reported as one](bugs/git-import/quoted-lfs-pointer.md)
 
+### limits
+
+- [Branches of a depot's root took exponential time](bugs/limits/branch-of-depot-root-doubles.md)
+- [A deleted directory made `changes` time out](bugs/limits/deleted-directory-slows-changes.md)
+- [The preview of a purge resolved every branch for every version](bugs/limits/purge-resolves-every-branch.md)
+- [A node's rebuild was quadratic in the branches with saves](bugs/limits/rebuild-is-quadratic-in-branches.md)
+- [A rebuilt node could not read old trees](bugs/limits/rebuilt-node-walks-later-history.md)
+- [Resolved conflicts slowed every branch and tag](bugs/limits/resolved-conflicts-slow-branches.md)
+- [`verify` rebuilt each inherited content once for every branch](bugs/limits/verify-repeats-inherited-contents.md)
+
 ### membership
 
 - [Adding several nodes copied contents over the WAN](bugs/membership/added-nodes-use-wan.md)
@@ -322,17 +365,21 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A removed node stays healthy](bugs/membership/removed-node-stays-healthy.md)
 - [Repeating a finished `node remove` failed](bugs/membership/repeated-node-remove.md)
 - [A second cluster took over one that had recovered under 0.3.0](bugs/membership/second-cluster-takes-over-after-upgrade.md)
+- [A site with parity had one catalog replica](bugs/membership/site-with-parity-had-one-replica.md)
 - [Two `node add` commands during an outage stopped saves](bugs/membership/skipped-epoch.md)
 - [Forcing the loss of each other split two sites into two clusters](bugs/membership/split-cluster.md)
 - [The status hid a site that could connect to no other](bugs/membership/status-hides-one-way-cut.md)
 - [`cluster status --wait` ends although a purge is missing or no site can save](bugs/membership/status-omits-problems.md)
 - [`cluster status --wait` did not wait for a starting node](bugs/membership/status-wait-fails-before-listen.md)
+- [`cluster upgrade` passed its check, and then stopped every node](bugs/membership/upgrade-check-omits-keys.md)
 
 ### purge
 
 - [A cut-off site serves purged content and accepts revoked tokens](bugs/purge/cut-off-site-misses-purge.md)
 - [A damaged tombstone stayed only in the index](bugs/purge/damaged-tombstone.md)
+- [A delta against a purged version disclosed its bytes](bugs/purge/delta-discloses-purged-base.md)
 - [A pending erasure blocked the handoff that would free its space](bugs/purge/erasure-blocks-handoff.md)
+- [A temporary file whose removal had failed kept purged bytes](bugs/purge/failed-removal-keeps-part-file.md)
 - [A site confirmed a purge that it had not stored](bugs/purge/overlapping-purge-confirmed.md)
 - [After a purge, `save` refused equal bytes at a new path](bugs/purge/purge-blocks-next-save.md)
 - [Any purge could fail an unrelated large upload](bugs/purge/purge-fails-upload.md)
@@ -340,13 +387,20 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A purged content went on to a slower site](bugs/purge/purge-keeps-transfer.md)
 - [A purge left the upload of a save that got 504](bugs/purge/purge-keeps-upload-of-unknown-outcome.md)
 - [A purge at a lagging site left acknowledged versions](bugs/purge/purge-misses-versions-of-other-sites.md)
+- [A removed node kept contents that no later purge erased](bugs/purge/removed-node-keeps-contents.md)
 - [Repeating a purge erased the versions that were saved since](bugs/purge/repeated-purge-erases-later-versions.md)
 - [Repeating a purge erased versions that it had never selected](bugs/purge/repeated-purge-erases-unselected-versions.md)
+- [The purge of a shared base filled every site's reserve](bugs/purge/shared-base-fills-the-reserve.md)
+- [A purge left the superseded deltas on its content](bugs/purge/superseded-delta-discloses-base.md)
 - [`--undo-purge` failed for one version that the backup never had](bugs/purge/undo-purge-partial.md)
 
 ### replication
 
+- [An emptied replica beside a lost site hid saves, and gave locks, numbers and epochs twice](bugs/replication/emptied-replica-in-covering-set.md)
+- [One lagging replica failed listings beside a healthy quorum](bugs/replication/lagging-replica-denied-quorum.md)
+- [A poll reported a number that its feed lacked](bugs/replication/poll-number-of-later-page.md)
 - [A replica that resumed in a busy depot never caught up](bugs/replication/resumed-replica-never-catches-up.md)
+- [The retry of a large change got the directives of a refused attempt](bugs/replication/retry-inherited-staged-directives.md)
 
 ### requests
 
@@ -376,6 +430,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A silent or lagging holder was taken for the absence of a content](bugs/requests/silent-holder-taken-for-absence.md)
 - [A frame that arrived slowly showed no progress](bugs/requests/slow-frame-shows-no-progress.md)
 - [A peer with a much longer round trip stayed down](bugs/requests/slow-peer-stays-down.md)
+- [A full disk refused saves, and the alert stayed silent](bugs/requests/staging-errors-miss-alert.md)
 - [Cached chunks of a replaced encoding failed reads forever](bugs/requests/stale-cached-chunks.md)
 - [A stalled download delayed the rebuilds of other files](bugs/requests/stalled-download.md)
 - [A new tag or branch added up the timeouts of its steps](bugs/requests/steps-add-their-timeouts.md)
@@ -388,6 +443,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Replies with many heads exhausted a node's memory](bugs/requests/unreserved-replies.md)
 - [Unverified chunks reached `/v1/delta` and other nodes' caches](bugs/requests/unverified-chunks.md)
 - [A verification waited for the nodes of a site one after another](bugs/requests/verify-waits-for-each-node.md)
+- [Waiters for shared work failed one after another, or waited for a paused node](bugs/requests/waiters-fail-in-series.md)
 
 ### storage
 
@@ -396,13 +452,16 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Computed encodings took more disk than `content_cache_bytes`](bugs/storage/cached-encodings-on-disk.md)
 - [A reset connection destroyed a resumable upload](bugs/storage/cancelled-append.md)
 - [A node that started with under 8 MiB free stayed unready](bugs/storage/catch-up-below-reserve.md)
+- [A compaction removed a damaged record without a repair](bugs/storage/compaction-hides-damage.md)
 - [A cut-off site with three full replicas failed reads](bugs/storage/cut-off-full-site.md)
 - [Damage to a log's last batch, with a power cut, counts as a torn write](bugs/storage/damaged-last-batch.md)
 - [Damage to an upload's temporary file became the saved content](bugs/storage/damaged-spool.md)
+- [A node went on acknowledging after its directory was unmounted or emptied](bugs/storage/data-directory-is-gone.md)
 - [A download did not record the damage that it met](bugs/storage/download-records-no-damage.md)
 - [A whole download waited for the check of a file of 0.3.0](bugs/storage/download-waits-for-trailer.md)
 - [A save of a duplicate needed a holder of the original](bugs/storage/duplicate-needs-original.md)
 - [A volume without a free inode was not reported as full](bugs/storage/exhausted-inodes.md)
+- [After a failed recovery, a purge erased unrelated files](bugs/storage/failed-recovery-leaves-stale-index.md)
 - [A file that held another valid encoding was served and never repaired](bugs/storage/file-with-another-encoding.md)
 - [A full node fetched what it lacked again and again](bugs/storage/full-node-refetches.md)
 - [A full node could not be relieved](bugs/storage/full-node-stays-full.md)
@@ -411,11 +470,15 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Two full replicas failed the list of locks](bugs/storage/full-replicas-fail-lock-list.md)
 - [Two full replicas failed a list with a later lock](bugs/storage/full-replicas-lack-grant.md)
 - [A full third site failed saves that a fallback holder could take](bugs/storage/full-third-site-fails-saves.md)
+- [A handoff stored 12 times the bytes, or repeated twice a second](bugs/storage/handoff-multiplies-bytes-or-repeats.md)
 - [A head went back at two full replicas](bugs/storage/head-goes-back-at-full-replicas.md)
 - [A hung content disk held the throttle of repair](bugs/storage/hung-disk-holds-repair-throttle.md)
 - [A hung content disk blocked saves on healthy disks](bugs/storage/hung-disk-holds-thread-pool.md)
 - [A hung content disk blocked the status, and then the node](bugs/storage/hung-open-blocks-status.md)
+- [A flush of the catalog's index can take all the space that a handoff has freed](bugs/storage/index-flush-takes-freed-space.md)
 - [A failed save's content kept a node pending for five minutes](bugs/storage/late-failing-fetch-misses-review.md)
+- [Three kinds of lost contents were not reported](bugs/storage/loss-is-not-reported.md)
+- [A power loss destroyed large files that had just moved into subdirectories](bugs/storage/moved-attachment-loses-its-name.md)
 - [Another program could leave a node without a free byte](bugs/storage/no-space-after-another-program.md)
 - [A node without a free byte could store no vote and no drop](bugs/storage/no-space-for-votes.md)
 - [A range of a large file of 0.3.0 could have another file's bytes](bugs/storage/range-of-file-without-trailer.md)
@@ -427,17 +490,23 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The repair of a large site congested a slow link](bugs/storage/repair-congests-slow-link.md)
 - [A repair onto another disk left descendants unreadable](bugs/storage/repair-onto-other-disk.md)
 - [A restart forgot found damage](bugs/storage/restart-forgets-damage.md)
+- [`save PATH` did not repair a content that was damaged at every site](bugs/storage/save-skips-damaged-lost-content.md)
 - [A scrub cursor inside damage rebuilt the catalog's index forever](bugs/storage/scrub-cursor-in-damage.md)
 - [The simulation's wait for a clean scrub could time out without damage](bugs/storage/scrub-wait-exceeds-timeout.md)
 - [A scrub cycle that skipped an item counted as complete](bugs/storage/skipped-scrub-item.md)
+- [A restart or a purge removed spare copies for good](bugs/storage/spare-copies-do-not-return.md)
 - [A stalled append wrote into a later upload with its id](bugs/storage/stalled-append.md)
 - [A stripe keeps a member of a removed node](bugs/storage/stripe-keeps-removed-node.md)
+- [A stripe's member was freed while the stripe needed it](bugs/storage/superseded-member-is-freed.md)
 - [A node with an empty content disk refused large saves](bugs/storage/temporary-file-exceeds-data-directory.md)
+- [The systemd unit turned off the ordered reads of cold disks](bugs/storage/unit-refuses-mincore.md)
 - [An unreadable page in a log's padding prevented the start](bugs/storage/unreadable-padding.md)
+- [A failed write counted as damage to the content that was read](bugs/storage/write-error-counts-as-damage.md)
 - [A holder's write error refused a valid save](bugs/storage/write-error-refuses-save.md)
 
 ### web-page
 
+- [The page misreported changes and outages](bugs/web-page/misreported-changes.md)
 - [The web page of a reconnected site looked current](bugs/web-page/reconnected-site-looks-current.md)
 - [The web page showed a rename conflict only at its old path](bugs/web-page/rename-conflict-only-at-old-path.md)
 - [The web page called some renames copies](bugs/web-page/web-page-calls-renames-copies.md)
@@ -460,11 +529,16 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`cherry-pick` applied a part of a merge](bugs/workspace/cherry-pick-applies-part-of-merge.md)
 - [A clone had the holder name of a moved workspace](bugs/workspace/clone-shares-holder-name.md)
 - [A clone took the locks of a moved workspace](bugs/workspace/clone-takes-moved-locks.md)
+- [Other commands did not know of an unsaved merge](bugs/workspace/commands-ignore-unsaved-merge.md)
+- [Readers ignored one of two concurrent merges, and took quadratic or exponential time](bugs/workspace/concurrent-merges-lose-a-record.md)
+- [A branch of copies could be created inside another branch](bugs/workspace/copied-branch-inside-branch.md)
 - [A copy of an old version gave its original a wrong parent](bugs/workspace/copy-cancels-undo.md)
 - [An edited copy changed the parent of its source](bugs/workspace/copy-changes-parent-of-source.md)
 - [A copy of a workspace of 0.3.0 released the original's lock](bugs/workspace/copy-of-old-workspace-releases-lock.md)
+- [A decision about a file's path, mode or content dropped another of them](bugs/workspace/decision-drops-another-property.md)
 - [A deep directory overflowed the stack](bugs/workspace/deep-directory-overflows-stack.md)
 - [An unsaved deletion removed a file that was renamed to its path](bugs/workspace/deletion-succeeds-equal-head.md)
+- [A denial of its old path broke an unsaved rename](bugs/workspace/denial-breaks-unsaved-rename.md)
 - [An edit that keeps all metadata is missed](bugs/workspace/edit-keeps-metadata.md)
 - [`edit` left a file read-only](bugs/workspace/edit-leaves-file-read-only.md)
 - [An edit of a copied file needed quorums of the system depot](bugs/workspace/edit-of-copy-needs-system-depot.md)
@@ -477,15 +551,19 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`sync --exact` discarded edits outside its tag](bugs/workspace/exact-sync-outside-its-tag.md)
 - [A failed `mv` removed an empty directory](bugs/workspace/failed-mv-removes-empty-directory.md)
 - [A failed probe dropped executable bits](bugs/workspace/failed-probe-drops-executable-bits.md)
+- [`sync --exact` left a directory with status 0](bugs/workspace/failed-removal-of-directory.md)
 - [A failed `resolve --into` left one edit at two paths](bugs/workspace/failed-resolve-into-duplicates-edit.md)
+- [A failed `sync --shelf` counted heads as shown](bugs/workspace/failed-sync-shows-heads.md)
 - [A failed `unlink` became a saved deletion](bugs/workspace/failed-unlink-becomes-deletion.md)
 - [False conflict markers after a replacement](bugs/workspace/false-markers-after-replacement.md)
 - [Losses that a wider workspace model found](bugs/workspace/finds-of-wider-workspace-model.md)
 - [A cluster's first edit of a copy needed the system depot at two sites](bugs/workspace/first-edit-of-copy.md)
 - [`save --force` could be numbered before what it had synced](bugs/workspace/forced-save-precedes-synced-change.md)
 - [`sync --exact --force` failed on an ignored directory](bugs/workspace/forced-sync-fails-on-ignored-directory.md)
+- [A full disk turned the check for stale edits off](bugs/workspace/full-disk-disables-stale-check.md)
 - [A hard-linked copy shared the state of its workspace](bugs/workspace/hard-linked-state.md)
 - [A hint put a new file over a renamed one](bugs/workspace/hint-moves-new-file.md)
+- [One LF hid the CR line ends of an ignore file](bugs/workspace/ignore-file-with-cr-and-lf.md)
 - [A clone of several directories got half a change](bugs/workspace/included-directories-half-change.md)
 - [One edited line counted as a whole merge](bugs/workspace/inferred-hand-merge.md)
 - [`init` took the locks of a moved workspace](bugs/workspace/init-takes-moved-locks.md)
@@ -497,8 +575,11 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The repetition of a killed save did not name some conflicts](bugs/workspace/killed-save-omits-conflicts.md)
 - [The repetition of a killed save skipped its final steps](bugs/workspace/killed-save-skips-final-steps.md)
 - [A killed `sync` recorded old bytes as the new version](bugs/workspace/killed-sync-keeps-old-file.md)
+- [After a killed `sync`, `save` refused a correct edit as stale](bugs/workspace/killed-sync-keeps-replacement.md)
 - [A killed `undo` could not be repeated](bugs/workspace/killed-undo-cannot-be-repeated.md)
 - [A killed save of a large rename could not be resumed](bugs/workspace/large-rename-cannot-resume.md)
+- [A text above 64 MiB counted as binary, and as free of markers](bugs/workspace/large-text-counts-as-binary.md)
+- [A save of unknown outcome was recorded over later commands](bugs/workspace/late-record-overrides-commands.md)
 - [`lock` and `edit` exited with 0 without the lock](bugs/workspace/lock-missed-files.md)
 - [The workspace's record of a lock differed from the cluster's](bugs/workspace/lock-record-differed.md)
 - [Repeated criss-cross merges gave a whole-file conflict](bugs/workspace/long-criss-cross-merge.md)
@@ -509,7 +590,11 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The check of a merge result had gaps](bugs/workspace/merge-check-gaps.md)
 - [A merge brought back an undone edit](bugs/workspace/merge-dropped-undo.md)
 - [A merge dropped a cherry-picked reversal](bugs/workspace/merge-drops-picked-reversal.md)
+- [A merge put an edit into another record, and took quadratic time](bugs/workspace/merge-edits-another-record.md)
+- [The graph of merges lacked four kinds of record](bugs/workspace/merge-graph-lacks-edges.md)
+- [Every merge failed after a damaged restore](bugs/workspace/merge-names-lost-number.md)
 - [A merge tool lost the unsaved edit](bugs/workspace/merge-tool-lost-unsaved-edit.md)
+- [`resolve --tool` discarded finished merges](bugs/workspace/merge-tool-result-in-memory.md)
 - [The next merge undid a reversal by hand](bugs/workspace/merge-undoes-reversal.md)
 - [Merges in a workspace after a restore](bugs/workspace/merges-after-restore.md)
 - [`revert PATH` and `save PATH` split an asset from its `.meta` file](bugs/workspace/meta-file-left-behind.md)
@@ -523,14 +608,19 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The hints after a rename deleted a colleague's kept edit](bugs/workspace/outdated-hint-deletes-kept-edit.md)
 - [A copy between `Packages/` and `Assets/` kept its GUID](bugs/workspace/package-copy-keeps-guid.md)
 - [An exact sync of a part deleted files that its tree ignores](bugs/workspace/partial-exact-sync-uses-latest-patterns.md)
+- [`diff -p` showed equal lines for changed bytes](bugs/workspace/patch-hides-changed-bytes.md)
+- [`undo` and `cherry-pick` changed an outdated file](bugs/workspace/pick-changes-outdated-file.md)
+- [The pick of a rename did nothing after a move to a denied path](bugs/workspace/pick-of-file-moved-to-denied-path.md)
 - [`cherry-pick` patched another file with the same path](bugs/workspace/pick-patches-unrelated-file.md)
 - [A picked or undone chain of renames moved an edit to another file](bugs/workspace/picked-chain-moves-edit.md)
 - [A picked replacement deleted the file](bugs/workspace/picked-replacement-deletes-file.md)
 - [`cherry-pick`, `undo` and `restore` matched files by path](bugs/workspace/picks-matched-files-by-path.md)
 - [A pinned lockable file was changed without a lock](bugs/workspace/pinned-file-changed-without-lock.md)
 - [A listing omits a directory whose folded name is not in NFC](bugs/workspace/prefix-folded-twice.md)
+- [A purged head kept its fix from being merged](bugs/workspace/purged-head-blocks-merge.md)
 - [A read-only output directory stopped the build loop](bugs/workspace/read-only-output-stops-build-loop.md)
 - [Reading commands failed in a read-only workspace](bugs/workspace/read-only-workspace.md)
+- [A rebuilt state took an undo for an outdated file](bugs/workspace/rebuilt-state-discards-undo.md)
 - [A removed file could return with another file's bytes](bugs/workspace/removed-file-returns-with-other-bytes.md)
 - [A chain of renames was saved or reverted in part](bugs/workspace/rename-chain-split.md)
 - [Renaming a directory exposed its ignored files](bugs/workspace/rename-exposes-ignored-files.md)
@@ -539,6 +629,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Several reorderings made reads slow](bugs/workspace/reordering-chain.md)
 - [A repeated `mv` split a directory](bugs/workspace/repeated-mv-nests-directory.md)
 - [A repeated `undo` of a replacement reported a false conflict](bugs/workspace/repeated-undo-of-replacement.md)
+- [A write to a replaced file below a mount point was lost](bugs/workspace/replaced-file-below-mount-point.md)
 - [`resolve` trusted a lagging site](bugs/workspace/resolve-at-lagging-site.md)
 - [`resolve` took every absent file for a deletion](bugs/workspace/resolve-deleted-absent-file.md)
 - [`resolve` dropped the parent of an edit that only a deletion succeeded](bugs/workspace/resolve-drops-parent-behind-deletion.md)
@@ -563,8 +654,11 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`save` stored a partial download](bugs/workspace/save-stores-partial-download.md)
 - [Save took a new file for an old version](bugs/workspace/save-takes-new-file-for-old-version.md)
 - [On tmpfs, the command after a save hashed the saved files again](bugs/workspace/saved-file-hashed-again-on-tmpfs.md)
+- [Three ways in which a shelf omitted something with status 0](bugs/workspace/shelf-omits-files.md)
+- [`unshelve` lost new files and directories](bugs/workspace/shelved-additions-are-untracked.md)
 - [A reverted restore ended the check for stale edits](bugs/workspace/stale-check-after-revert.md)
 - [A saved rename ended the check for stale edits](bugs/workspace/stale-check-after-saved-rename.md)
+- [After a switch back, the check for stale edits lacked the other branch's version](bugs/workspace/stale-check-after-switch-back.md)
 - [The stale check failed on Windows when it downloaded a version twice](bugs/workspace/stale-check-downloads-over-open-file.md)
 - [The check for stale edits ended although no editor had written](bugs/workspace/stale-check-ends-without-edit.md)
 - [The check for stale edits evicted a version that it was about to read](bugs/workspace/stale-check-evicts-its-input.md)
@@ -575,6 +669,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A stale edit passed after one save of `undo` and `mv`](bugs/workspace/stale-edit-after-saved-undo-and-move.md)
 - [A stale edit passed after a saved rename and a second, unsaved one](bugs/workspace/stale-edit-after-second-rename.md)
 - [The check for stale edits misses some](bugs/workspace/stale-edit-missed.md)
+- [`switch` dropped a change of case, and an interrupted one was stuck](bugs/workspace/switch-misjudges-unsaved-work.md)
 - [`sync` deleted the last copy of a content](bugs/workspace/sync-deletes-last-copy.md)
 - [`sync` deleted a new file that equalled an old version](bugs/workspace/sync-deletes-new-equal-file.md)
 - [`sync` on FUSE refused an unedited file](bugs/workspace/sync-on-fuse-false-change.md)
@@ -582,7 +677,9 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`sync` split a move by another program](bugs/workspace/sync-splits-external-move.md)
 - [After a restore, `sync` undid lost changes of case and lost deletions](bugs/workspace/sync-undoes-lost-changes.md)
 - [A build missed a renamed file](bugs/workspace/synced-rename-keeps-old-time.md)
+- [A branch of a workspace's tag gave merges a wrong base](bugs/workspace/tag-branch-has-wrong-base.md)
 - [Templates omitted real files, and saved temporary ones](bugs/workspace/template-patterns.md)
+- [A failed or denied look-up counted as a stored version](bugs/workspace/unconfirmed-version-counts-as-stored.md)
 - [`undo` missed a file whose old path got a new file in the same save](bugs/workspace/undo-misses-rename-stored-as-copy.md)
 - [`undo` of a copy deleted the original](bugs/workspace/undo-of-copy-deletes-original.md)
 - [`undo` skipped a version that was an unmerged head](bugs/workspace/undo-skips-unmerged-head.md)

@@ -35,6 +35,17 @@ def write_file(path, content):
     path.write_bytes(content if isinstance(content, bytes) else content.encode())
 
 
+def read_tree(root):
+    """Returns the content of each working file under `root`, by its relative path."""
+    tree = {}
+    for directory, subdirectories, names in os.walk(root):
+        subdirectories[:] = [name for name in subdirectories if name not in (".deltastore", ".git")]
+        for name in names:
+            path = Path(directory, name)
+            tree[str(path.relative_to(root))] = path.read_bytes()
+    return tree
+
+
 class Cluster:
     def __init__(self, *options, site_count=3, nodes_per_site=1):
         SCRATCH_DIRECTORY.mkdir(parents=True, exist_ok=True)
@@ -171,3 +182,8 @@ class Cluster:
             [*wrapper, *self.nodes[node]["command"]], stderr=self.log, env=environment
         )
         self.restarted[node], self.nodes[node]["pid"] = process, process.pid
+
+    def mount_tmpfs(self, path, size):
+        Path(path).mkdir(parents=True, exist_ok=True)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "tmpfs", path], check=True)
+        self.mounts.append(path)

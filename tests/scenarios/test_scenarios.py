@@ -75,8 +75,15 @@ FIXED_BUGS = [
     "stale_edit_passes_after_saved_undo_and_move",
     "stale_edit_passes_after_undo_of_rename",
     "stale_edit_passes_after_undo_of_rename --move",
+    "farms/deep_directory_crashes_mount",
+    "farms/mount_errors_wait_for_each_other",
+    "farms/proxy_read_waits_for_paused_node",
+    "operator/cluster_upgrade_waits_for_running_lost_site",
+    "operator/damaged_restore_gives_tag_to_refused_request",
+    "operator/interrupted_backup_drops_tag_of_complete_run",
+    "review/systemd_unit_refuses_mincore",
 ]
-# Each has a line in the README or in docs/known-issues.md.
+# Each has a line in the README.
 OPEN_BUGS = [
     "abandoned_downloads_refuse_saves",
     "site_with_forked_layout_misses_restore --lost-voter",
@@ -84,6 +91,26 @@ OPEN_BUGS = [
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",
     "cut_off_site_misses_purge_or_revocation --token",
+    "access/policy_refusal_leaves_half_of_copied_branch",
+    "access/refused_copied_branch_keeps_denials",
+    "artist/revert_advised_by_sync_does_nothing",
+    "artist/save_after_syncs_needs_five_copies_of_file",
+    "artist/status_beside_sync_reports_false_edits",
+    "branches/save_after_switch_is_numbered_before_earlier_save",
+    "clients/import_of_future_commit_replaces_later_times",
+    "farms/parallel_large_reads_give_eio_on_slow_disk",
+    "farms/proxy_page_keeps_old_stamp",
+    "leads/newest_pattern_file_differs_by_prefix",
+    "operator/damaged_restore_drops_later_branches",
+    "operator/damaged_restore_uses_interrupted_run",
+    "operator/replication_lag_restarts_from_zero",
+    "reports/blame_credits_merged_lines_to_merger",
+    "reports/imported_branch_cannot_be_merged",
+]
+# Their set-up must win a race. One that has lost it has shown nothing, and is repeated.
+RACING_SETUPS = [
+    "operator/damaged_restore_gives_tag_to_refused_request",
+    "operator/interrupted_backup_drops_tag_of_complete_run",
 ]
 EXPECTED_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -97,17 +124,20 @@ def run_script(scenario):
     variables = {
         "PATH": f"{os.environ['PATH']}:/usr/sbin",
         "DELTASTORE_PYTHON_SOURCE": str(DIRECTORY.parents[1] / "python/src"),
+        "PYTHONPATH": str(DIRECTORY),
     }
-    for _ in range(OPEN_BUG_RUN_COUNT if scenario in OPEN_BUGS else 1):
+    final_statuses = [1] if scenario in OPEN_BUGS else [0, 1]
+    for _ in range(OPEN_BUG_RUN_COUNT if scenario in OPEN_BUGS + RACING_SETUPS else 1):
         result = subprocess.run(
             command,
+            cwd=DIRECTORY.parents[1],
             env=os.environ | variables,
             stdin=subprocess.DEVNULL,
             capture_output=True,
             text=True,
             check=False,
         )
-        if result.returncode == 1:
+        if result.returncode in final_statuses:
             break
     return result
 
