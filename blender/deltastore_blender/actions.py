@@ -77,8 +77,7 @@ def lock_file(file: OpenFile) -> Steps:
 def open_scene(file: OpenFile, locks: bool) -> Steps:
     """Lock the file, unless it is new or pinned, or someone else has it."""
     yield from refresh_status(file)
-    # A killed session leaves its temporary directory.
-    if file.owns_mark() or (file.has_unwritten_edits and file.read_record().get("mark_owner")):
+    if file.owns_mark() or file.inherits_mark():
         file.set_mark_ownership(file.is_marked())
     is_taken = any(not lock["shared"] for lock in file.list_other_locks())
     if locks and file.get_base_id() and not (is_taken or file.is_pinned() or file.status["open"]):
@@ -91,7 +90,7 @@ def close_scene(file: OpenFile) -> Steps:
         yield ["edit", "--close", "--", file.path]
         # A file with changes stays locked, until a later session has saved them.
         file.status = (yield ["status", "--", file.path]).get_report()
-        file.set_mark_ownership(file.is_marked())
+        file.end_mark_ownership()
 
 
 def unlock_file(file: OpenFile) -> Steps:

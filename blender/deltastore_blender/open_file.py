@@ -102,14 +102,27 @@ class OpenFile:
         return next((entry["loaded_id"] for entry in entries if entry["stamp"] == self.stamp), None)
 
     def set_mark_ownership(self, owns_mark: bool) -> None:
-        """A session is identified by its temporary directory, which Blender removes when it ends."""
-        self.update_record(mark_owner=bpy.app.tempdir if owns_mark else None)
+        """A session is identified by its temporary directory."""
+        self.update_record(mark_owner=bpy.app.tempdir if owns_mark else None, locked_stamp=None)
 
     def owns_mark(self) -> bool:
-        """Return whether this session took the lock or the mark, or inherits it from an ended one."""
-        if not (owner := self.read_record().get("mark_owner")):
-            return False
-        return owner == bpy.app.tempdir or not (bpy.app.background or Path(owner).exists())
+        """Return whether this session took or inherited the lock or the mark."""
+        return bool(self.read_record().get("mark_owner") == bpy.app.tempdir)
+
+    def has_locked_changes(self) -> bool:
+        return self.is_marked() and bool(self.status.get("files"))
+
+    def end_mark_ownership(self) -> None:
+        """Record the stamp of the unsaved changes that keep the lock, if there are any."""
+        locked_stamp = self.read_stamp() if self.has_locked_changes() else None
+        self.update_record(mark_owner=None, locked_stamp=locked_stamp)
+
+    def inherits_mark(self) -> bool:
+        """Return whether the lock is that of a closed scene's changes, or of a recovered session."""
+        record = self.read_record()
+        if self.has_unwritten_edits and record.get("mark_owner") and self.status["open"]:
+            return True
+        return self.has_locked_changes() and record.get("locked_stamp") == self.read_stamp()
 
 
 # `None` while the open file is in no workspace.

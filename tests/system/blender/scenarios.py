@@ -273,6 +273,21 @@ def save_in_second_session():
     assert list_holders() == ["ann"], "a lock of the command line was released"
     run_cli("ann", "edit", "--close", "--", NAME)
 
+    open_scene()
+    yield
+    set_height(7)
+    bpy.ops.wm.save_mainfile()
+    bpy.ops.wm.read_homefile(load_ui=False)
+    yield
+    run_cli("ann", "save", "-m", "Raise the cube again", "--", NAME)
+    run_cli("ann", "lock", "--", NAME)
+    open_scene()
+    yield
+    bpy.ops.wm.read_homefile(load_ui=False)
+    yield
+    assert list_holders() == ["ann"], "a lock that followed the add-on's lock was released"
+    run_cli("ann", "edit", "--close", "--", NAME)
+
 
 def update_unlockable_scene():
     bpy.ops.wm.read_homefile(load_ui=False)
