@@ -31,7 +31,7 @@ use crate::names::is_marker;
 use crate::plan::text::MergedText;
 use crate::prefix::Prefix;
 use crate::state::Update;
-use crate::state::file::{FileState, FileValue, Source};
+use crate::state::file::{FileState, FileValue, Relation, Source};
 use crate::state::locks::HeldLocks;
 use crate::working_copy::{LocalFile, get_local_value};
 
@@ -55,6 +55,18 @@ impl WorkingFile {
 
     pub fn has_unsaved_work(&self) -> bool {
         self.file.has_unsaved_work(self.get_value())
+    }
+
+    /// Returns whether a state without a record of this file has found it equal to a version that has a
+    /// successor. It is either outdated or an undo, so it is unsaved work that only a named save stores.
+    pub fn is_ambiguous_old_version(&self) -> bool {
+        let is_parent = |source: &Source| {
+            Some(source.id) == self.file.get_base_id()
+                && source.path.as_str().ends_with(&self.file.path)
+        };
+        self.file.has_relation(Relation::Unknown)
+            && self.file.source.as_ref().is_some_and(is_parent)
+            && self.get_value() == self.file.get_base_value()
     }
 
     /// Returns whether the file is still at its path, so that a file with it as the source is a copy.

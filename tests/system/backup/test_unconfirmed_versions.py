@@ -57,12 +57,15 @@ async def test_rm_retains_a_hidden_file(tmp_path):
         assert copy.read_bytes() == b"plan" and str(copy) in str(report["locks"]["warnings"])
 
 
-async def test_switch_keeps_a_hidden_file_after_later_saves(tmp_path):
+async def test_switch_retains_a_hidden_file_after_later_saves(tmp_path):
     async with open_restored_workspace(tmp_path, has_denial=True) as (_, workspace):
         await workspace.run_command("save", "-m", "Again", "level")
         await workspace.run_command("sync", expected_status=3)
-        report = await workspace.run_command("switch", "game/dev", expected_status=3)
-        assert "secret/plan" in report["message"] and workspace.read_files() == LOST_FILES
+        report = await workspace.run_command("switch", "game/dev")
+        (copy,) = workspace.root.glob(".deltastore/removed/*/secret/plan")
+        assert str(copy.parents[1]) in str(report["locks"]["warnings"])
+        await workspace.run_command("sync")
+        assert copy.read_bytes() == b"plan" and workspace.read_files() == {"level": b"first"}
 
 
 async def test_a_rename_from_a_denied_path_hides_no_lost_save(tmp_path):

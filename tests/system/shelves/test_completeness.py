@@ -40,6 +40,19 @@ async def test_an_unshelved_file_is_not_ignored_until_it_is_removed(tmp_path, pa
         assert [file["path"] for file in report["files"]] == ["baked/light.cache"]
 
 
+async def test_another_content_at_an_unshelved_path_stays_ignored(tmp_path):
+    async with open_dev() as cluster:
+        ann, bob = await start_project(cluster, tmp_path, {"level": b"1"})
+        ann.write_files({"local.env": b"example"})
+        await bob.save_files({".deltastoreignore": b"*.env\n"})
+        await bob.run_command("unshelve", await ann.shelve_files())
+        bob.write_files({"local.env": b"private", "draft": b"draft"})
+        await bob.run_command("mv", "draft", "draft.env")
+        assert await bob.list_unsaved_changes() == []
+        await bob.run_command("sync", "--exact")
+        assert bob.read_files()["local.env"] == b"private" and "draft.env" in bob.read_files()
+
+
 async def test_exact_sync_removes_a_file_that_only_its_shelf_did_not_ignore(tmp_path):
     async with open_dev() as cluster:
         ann, bob = await start_project(cluster, tmp_path, {".deltastoreignore": b"*.dll\n"})

@@ -9,7 +9,8 @@ from operations import open_dev, run_cli
 from shelves.helpers import join_project
 
 
-async def test_a_rebuilt_state_keeps_an_edit_back_to_an_earlier_content(tmp_path):
+@pytest.mark.parametrize("command", ["revert", "resolve"])
+async def test_a_rebuilt_state_keeps_an_edit_back_to_an_earlier_content(tmp_path, command):
     async with open_dev() as cluster:
         ann = await join_project(cluster.nodes[0], tmp_path, "ann")
         for content in (b"off\n", b"on\n"):
@@ -21,10 +22,31 @@ async def test_a_rebuilt_state_keeps_an_edit_back_to_an_earlier_content(tmp_path
         await ann.run_command("init", "game")
         report = await ann.run_command("sync", expected_status=3)
         assert [file["path"] for file in report["unsaved"]] == ["settings"]
+        assert "may only be outdated" in str(report["locks"]["warnings"])
         assert ann.read_files() == {"settings": b"off\n"}
-        await ann.run_command("revert", "settings")
+        await ann.run_command(command, "settings")
         await ann.run_command("sync")
         assert ann.read_files() == {"settings": b"on\n"}
+
+
+@pytest.mark.parametrize("runs_sync", [True, False])
+async def test_only_a_named_save_stores_an_old_version_of_a_rebuilt_state(tmp_path, runs_sync):
+    async with open_dev() as cluster:
+        ann = await join_project(cluster.nodes[0], tmp_path, "ann")
+        for content in (b"\0old", b"\0new"):
+            await ann.save_files({"wall": content})
+        ann.write_files({"wall": b"\0old", "notes": b"1"})
+        shutil.rmtree(ann.root / ".deltastore")
+        await ann.run_command("init", "game")
+        if runs_sync:
+            await ann.run_command("sync", expected_status=3)
+        report = await ann.run_command("save", "-m", "Notes", expected_status=3)
+        assert [file["path"] for file in report["files"]] == ["notes"]
+        assert report["outdated"] == ["wall"] and len(await ann.client.get_heads("game/wall")) == 1
+        await ann.run_command("save", "-m", "Undo", "wall", expected_status=3)
+        await ann.run_command("resolve", "wall")
+        bob = await join_project(cluster.nodes[0], tmp_path, "bob")
+        assert bob.read_files() == {"wall": b"\0old", "notes": b"1"}
 
 
 @pytest.mark.parametrize("uses_mv", [True, False])

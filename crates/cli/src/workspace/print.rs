@@ -339,8 +339,9 @@ format!("Saved {files} as change {change:.SHORT_ID_DIGITS$}{}.", number.unwrap_o
             write_number(text, report.number);
             let explanation = "Its parent is the version that it seems to be an edit of.";
             self.write_paths(text, "stale", &report.stale, explanation);
-            let explanation = "It is an old version, so it was not saved. Run `deltastore sync`; \
-                               `deltastore restore` brings an old version back.";
+            let explanation = "It is an old version, so it was not saved. To update it, run \
+                               `deltastore revert PATH` and `deltastore sync`. If it undoes a later \
+                               version, run `deltastore save PATH -m TEXT`.";
             self.write_paths(text, "outdated", &report.outdated, explanation);
             let explanation = "Another program is writing it or denies reading it, so it was not saved. Close that, ignore the file, or add --allow-busy.";
             self.write_paths(text, "skipped", &report.skipped, explanation);

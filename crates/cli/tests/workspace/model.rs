@@ -212,6 +212,10 @@ impl<'a> Model<'a> {
         let outcome = self.run_command(index, &[&["save", "-m", &message], paths].concat());
         let outcome = outcome.filter(|outcome| outcome.status != 4)?;
         self.check_save(index, &outcome, &message, paths.is_empty());
+        // No edit of the model repeats a version, so an old version in a rebuilt state is no undo.
+        for path in outcome.report["outdated"].as_array().into_iter().flatten() {
+            self.run_command(index, &["revert", path.as_str().unwrap()]);
+        }
         let actor = &mut self.actors[index];
         actor.may_have_pending_save &= outcome.status == 1;
         if outcome.status != 1 && paths.is_empty() && !actor.may_have_lost_versions {

@@ -105,6 +105,14 @@ fn a_rebuilt_state_undoes_no_change_of_others() {
     let report = eve.run_json(&["save", "-m", "without a sync"], 3);
     assert_eq!(report["outdated"], serde_json::json!(["deleted", "edited"]));
     for user in [&bob, &eve] {
+        assert_eq!(
+            list_fields(&user.run_json(&["sync"], 3)["unsaved"], "path"),
+            ["deleted", "edited"]
+        );
+        let report = user.run_json(&["save", "-m", "after a sync"], 3);
+        assert_eq!(report["outdated"], serde_json::json!(["deleted", "edited"]));
+        assert!(list_fields(&report["files"], "id").is_empty());
+        user.run_json(&["revert", "."], 0);
         user.run_json(&["sync"], 0);
         assert!(list_fields(&user.run_json(&["save", "-m", "none"], 0)["files"], "id").is_empty());
         assert_eq!(user.take_snapshot(), ann.take_snapshot());

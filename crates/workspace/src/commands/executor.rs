@@ -262,7 +262,7 @@ pub fn finish_writes(
     applied: &mut Applied,
 ) -> Result<()> {
     applied.directory_failures = prune_directories(workspace, absent_keys, update)?;
-    prune_added_files(&workspace.state, update, absent_keys)?;
+    prune_added_files(workspace, update)?;
     rename_aliases(workspace, update, applied)?;
     prune_ignore_files(workspace, update)?;
     if workspace.state.has_setting(setting::PENDING_WRITES) {

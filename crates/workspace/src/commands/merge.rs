@@ -125,15 +125,19 @@ pub fn check_affected_files(constraints: &Constraints, files: &[WorkingFile]) ->
     Ok(())
 }
 
-/// Refuses to replace a working file that may be the last copy of its content.
+/// Refuses to replace the working file of `write` if it may be the last copy of its content.
+pub async fn check_replaced_file(depot: &Depot<'_>, write: &Write) -> Result<()> {
+    match depot.is_history_unconfirmed.get() {
+        true => depot.check_stored(&write.key, &write.file).await,
+        false => depot.check_content(&write.file).await,
+    }
+}
+
 pub async fn check_replaced_files(depot: &Depot<'_>, plan: &Plan) -> Result<()> {
     let replaced = plan.writes.iter().filter(|write| write.local.is_some());
-    let check_file =
-        async |Write { key, file, .. }: &Write| match depot.is_history_unconfirmed.get() {
-            true => depot.check_stored(key, file).await,
-            false => depot.check_content(file).await,
-        };
-    map_concurrently(replaced, check_file).await.map(drop)
+    map_concurrently(replaced, async |write| check_replaced_file(depot, write).await)
+        .await
+        .map(drop)
 }
 
 /// Applies the changes from `base` to `theirs` of `files` to the working tree. It refuses to change a file

@@ -48,7 +48,9 @@ use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::remote::depot::Depot;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
-use crate::state::file::{Base, FileMode, FileState, FileValue, Head, HeadsByKey, has_content};
+use crate::state::file::{
+    Base, FileMode, FileState, FileValue, Head, HeadsByKey, Relation, has_content,
+};
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::workspace::Workspace;
 
@@ -113,6 +115,10 @@ async fn resolve_path(
         return Ok(());
     }
     let marked = workspace.state.list_marked_files(&selection)?;
+    let identified = marked.iter().filter(|(_, file)| file.has_relation(Relation::Unknown));
+    let has_old_version = observe_keys(workspace, identified.map(|(key, _)| &**key))?
+        .iter()
+        .any(WorkingFile::is_ambiguous_old_version);
     let mut shown: HeadsByKey =
         marked.into_iter().map(|(key, file)| (key, file.shown_heads)).collect();
     shown.retain(|_, heads| !heads.is_empty());
@@ -203,7 +209,9 @@ async fn resolve_path(
     }
     entries.extend(plan_resolved_files(workspace, &keys, &colliding, &merged, options)?);
     if entries.is_empty() {
+        // An old version has no edit to merge, so its head has replaced it.
         if options.take.is_some()
+            || has_old_version
             || check_earlier_result(workspace, depot, key, options, report).await?
         {
             return Ok(());

@@ -507,6 +507,12 @@ async fn save_unsaved(
         check_completion(depot, id, !unsaved.is_empty()).await?;
     }
     let heads = link_unsaved_files(workspace, depot, &mut unsaved, options, report).await?;
+    let is_undecided = |working: &mut WorkingFile| {
+        working.is_ambiguous_old_version() && !selection.names_path(&working.key)
+    };
+    report.outdated.extend(unsaved.extract_if(.., is_undecided).map(|working| working.file.path));
+    report.outdated.sort();
+    report.outdated.dedup();
     let merge = check_pending_merge(workspace, depot, selection, &unsaved, report).await?;
     if report.is_refused() {
         return Ok(());

@@ -18,14 +18,15 @@ use crate::commands::executor::execute_plan;
 use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::settle_locks;
 use crate::commands::lost_versions::check_history;
-use crate::commands::lost_versions::retained_files::settle_retained_files;
-use crate::commands::merge::check_replaced_files;
+use crate::commands::lost_versions::retained_files::{retain_hidden_files, settle_retained_files};
+use crate::commands::merge::check_replaced_file;
 use crate::commands::observe::{find_unsaved_files, observe_files};
 use crate::commands::sync::sync_files;
 use crate::paths::list_directories;
 use crate::plan::{Plan, WorkingFile, WriteSource};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
+use crate::remote::map_concurrently;
 use crate::remote::trees::list_disjoint_prefixes;
 use crate::report::{FileChanges, SaveReport, SyncReport};
 use crate::selection::Selection;
@@ -264,22 +265,21 @@ pub async fn switch_branch(
     }
     let mut plan = plan_writes(workspace, prefix, &listing, unsaved)?;
     drop(phase);
+    let mut warning = None;
     if !is_resumed {
-        let mut replaced = plan.writes.iter().filter(|write| write.local.is_some());
-        if let Some(hidden) = replaced.find(|write| !old_rights.readable.contains(&write.key)) {
-            return Err(create_refusal(format!(
-                "the token may not read path={:?}, so it may be the last copy; move it out of the \
-                 workspace, and run `deltastore sync`",
-                hidden.file.path
-            )));
-        }
-        check_replaced_files(depot, &plan).await?;
+        let replaced = plan.writes.iter().filter(|write| write.local.is_some());
+        let (readable, hidden): (Vec<_>, Vec<_>) =
+            replaced.partition(|write| old_rights.readable.contains(&write.key));
+        map_concurrently(readable, async |write| check_replaced_file(depot, write).await).await?;
+        warning = retain_hidden_files(workspace, &hidden)?;
     }
     plan.update.put_setting(setting::PENDING_SWITCH, &prefix.as_str().into());
     let applied = execute_plan(workspace, Some(depot), plan).await?;
     let mut files = FileChanges::from(applied.files);
     if !applied.failures.is_empty() {
-        return Ok(SyncReport { files, failures: applied.failures, ..SyncReport::default() });
+        let mut report = SyncReport { files, failures: applied.failures, ..SyncReport::default() };
+        report.locks.warnings.extend(warning);
+        return Ok(report);
     }
 
     let phase = Phase::start("state", || prefix.as_str());
@@ -293,5 +293,6 @@ pub async fn switch_branch(
     let mut report = sync_files(workspace, &new_depot, &all, &Default::default()).await?;
     files.append(report.files.iterate_resident().cloned().collect());
     report.files = files;
+    report.locks.warnings.extend(warning);
     Ok(report)
 }

@@ -14,6 +14,10 @@ use crate::state::State;
 use crate::state::file::{FileState, FileValue, Head, HeadsByKey, is_conflict};
 use crate::working_copy::{LocalFile, get_local_value};
 
+const OLD_VERSION_WARNING: &str = "some `unsaved` files equal earlier versions, and may only be outdated. \
+    `deltastore save -m TEXT` stores your other work, and lists them. Save each undo by its path; \
+    `deltastore revert .` and `deltastore sync` then update the rest";
+
 /// What `sync` does with a file whose heads differ in content.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ConflictPolicy {
@@ -268,7 +272,16 @@ impl SyncPlanner<'_> {
         match action {
             Err(error) => self.report.failures.push(Failure::new(&file.path, error)),
             Ok(Action::KeepOpen) => self.report.open.push(describe_file()),
-            Ok(Action::KeepUnsaved) => self.report.unsaved.push(describe_file()),
+            Ok(Action::KeepUnsaved) => {
+                self.report.unsaved.push(describe_file());
+                let (key, local) = (key.into(), local.ok().flatten());
+                let warnings = &mut self.report.locks.warnings;
+                if (WorkingFile { key, file: file.clone(), local }).is_ambiguous_old_version()
+                    && !warnings.iter().any(|warning| warning == OLD_VERSION_WARNING)
+                {
+                    warnings.push(OLD_VERSION_WARNING.into());
+                }
+            }
             Ok(Action::KeepBusy) => {
                 let path = file.path.clone();
                 self.report.differences.push(Difference { path, kind: DifferenceKind::Busy });

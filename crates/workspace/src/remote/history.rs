@@ -9,7 +9,7 @@ use deltastore_model::{ErrorCode, FilePath, VersionId};
 use crate::plan::history::collect_ancestors;
 use crate::plan::lost_versions::create_lost_state;
 use crate::remote::depot::Depot;
-use crate::state::file::{Base, EarlierBase, FileState, Head};
+use crate::state::file::{Base, EarlierBase, FileState, Head, Relation, Source};
 use crate::working_copy::LocalFile;
 
 /// A longer chain of renames is followed only this far.
@@ -110,12 +110,12 @@ impl Depot<'_> {
                 let earlier = parent.map(|(_, base)| EarlierBase { base, may_be_loaded: true });
                 file.earlier_bases = Vec::from_iter(earlier);
                 file.stat = local.get_reliable_stat().filter(|_| equal.is_some());
-                // A file that was written after a successor may undo it. As a copy, it is unsaved work.
-                let written_ns = i128::from(local.stat.modified_ns.max(local.stat.changed_ns));
-                let mut later = log.iter().take_while(|later| later.id != version.id);
+                // See `WorkingFile::is_ambiguous_old_version`.
                 let is_head = file.shown_heads.iter().any(|head| head.base.value == base.value);
-                if !is_head && later.any(|later| later.time.as_nanosecond() <= written_ns) {
-                    file.source = self.prefix.create_source(&file.path, file.base)?;
+                if !is_head && log.iter().any(|later| later.parents.contains(&version.id)) {
+                    let source = self.prefix.create_source(&file.path, file.base)?;
+                    file.source =
+                        source.map(|source| Source { relation: Relation::Unknown, ..source });
                 }
             }
             None if log.first().is_some_and(|version| version.deleted) => {

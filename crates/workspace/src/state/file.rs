@@ -76,7 +76,8 @@ pub enum Relation {
     SameFile,
     /// `cp` made it.
     Copy,
-    /// Releases through 0.3.0 recorded `mv` and `cp` alike.
+    /// Releases through 0.3.0 recorded `mv` and `cp` alike. With the parent as the source, see
+    /// `WorkingFile::is_ambiguous_old_version`.
     Unknown,
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use deltastore_client::Result;
-use deltastore_model::VersionId;
+use deltastore_model::{Content, VersionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -48,8 +48,10 @@ pub const LOCK_HOLDER: Setting<LockHolder> = Setting::new("\0lock_holder");
 pub const HAS_UNKNOWN_HOLDER: Setting<bool> = Setting::new("\0has_unknown_holder");
 /// Present in a state of 0.3.1 or earlier, until `fetch_missing_file_ids` has run.
 pub const LACKS_FILE_IDS: Setting<bool> = Setting::new("\0lacks_file_ids");
-/// By key, the deletion that a new file without a source succeeds. See `executor::added_files`.
-pub const ADDED_FILES: Setting<BTreeMap<String, Option<VersionId>>> = Setting::new("\0added_files");
+/// By key, the deletion that a new file without a source succeeds, and its written content. See
+/// `executor::added_files`.
+pub const ADDED_FILES: Setting<BTreeMap<String, (Option<VersionId>, Content)>> =
+    Setting::new("\0added_contents");
 pub const ALIASES: Setting<Aliases> = Setting::new("\0aliases");
 pub const OBSOLETE_DIRECTORIES: Setting<ObsoleteDirectories> =
     Setting::new("\0obsolete_directories");

@@ -12,7 +12,7 @@ use deltastore_scheduler::Phase;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::commands::executor::added_files::list_added_keys;
+use crate::commands::executor::added_files::{has_added_content, list_added_files};
 use crate::commands::patterns::load_inherited_files;
 use crate::names::{
     DIRECTORY_MARKER, IGNORE_FILE, LOST_AND_FOUND, STATE_DIRECTORY, check_portable_path, is_marker,
@@ -423,21 +423,25 @@ impl Scanner<'_> {
         selected_keys.try_for_each(|key| self.add_unseen_files(locator, key))
     }
 
-    /// Adds the new files that a command has written, and that the walk has ignored.
+    /// Adds the new files that the walk has ignored, and that have the content which a command wrote.
     fn add_ignored_additions(&self, locator: &mut Locator) -> Result<()> {
         let (state, mut scan) = (&self.workspace.state, self.scan.lock());
-        let mut keys = list_added_keys(state)?;
-        keys.retain(|key| self.selection.contains(key) && !is_marker(key));
+        let mut added_files = list_added_files(state)?;
+        added_files.retain(|key, _| self.selection.contains(key) && !is_marker(key));
         for candidate in scan.candidates.iter().filter(|candidate| candidate.location.is_some()) {
-            keys.remove(&candidate.key);
+            added_files.remove(&candidate.key);
         }
         let mut found_keys = HashSet::new();
-        for key in keys {
+        for key in added_files.keys() {
             // The walk has reported a directory that cannot be read.
-            let Ok(Some(location)) = locator.find_file(&key) else { continue };
-            let file = FileState { path: location.clone(), ..state.find_file(&key, &location)? };
-            found_keys.insert(key.clone());
-            scan.candidates.push(Candidate { key, file, location: Some(location), size: None });
+            let Ok(Some(location)) = locator.find_file(key) else { continue };
+            let file = FileState { path: location.clone(), ..state.find_file(key, &location)? };
+            let candidate =
+                Candidate { key: key.clone(), file, location: Some(location), size: None };
+            if has_added_content(self.workspace, &added_files, &candidate) {
+                found_keys.insert(key.clone());
+                scan.candidates.push(candidate);
+            }
         }
         // A marked record that the walk did not see is a candidate without a location.
         scan.candidates

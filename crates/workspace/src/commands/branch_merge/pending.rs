@@ -209,8 +209,10 @@ pub async fn resolve_merged_files(
         merge.files.remove(&working.key);
     }
     for conflict in conflicts.extract_if(.., |_| side.is_none()) {
-        let has_markers = conflict.description.kind == MergeConflictKind::Overlap;
-        if has_markers && !decide_overlaps(workspace, depot, &merge, &conflict, tool).await? {
+        use MergeConflictKind::{Blocked, Overlap, Renamed};
+        // A conflict of paths hides the overlaps of the same file.
+        let may_have_markers = matches!(conflict.description.kind, Overlap | Renamed | Blocked);
+        if may_have_markers && !decide_overlaps(workspace, depot, &merge, &conflict, tool).await? {
             merge.conflicts.push(conflict);
         }
     }

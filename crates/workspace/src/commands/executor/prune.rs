@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 
 use deltastore_client::Result;
 
-use crate::commands::executor::added_files::list_added_keys;
+use crate::commands::executor::added_files::list_added_files;
 use crate::names::DIRECTORY_MARKER;
 use crate::paths::{join_path, list_ancestors};
 use crate::report::Failure;
@@ -26,10 +26,10 @@ pub fn prune_directories(
 
     let (mut locator, mut obsolete) = (Locator::new(&*workspace.files), BTreeSet::new());
     let (mut removed, mut failures) = (Vec::new(), Vec::new());
-    let added_keys = list_added_keys(&workspace.state)?;
+    let added_files = list_added_files(&workspace.state)?;
     for key in directories.into_iter().rev().filter(|key| !key.is_empty()) {
         let marker_key = join_path(key, DIRECTORY_MARKER);
-        if (workspace.state.has_tracked_marker(key)? || added_keys.contains(&marker_key))
+        if (workspace.state.has_tracked_marker(key)? || added_files.contains_key(&marker_key))
             && !keys.contains(&*marker_key)
         {
             continue;

@@ -97,13 +97,39 @@ pub async fn retain_lost_contents(
         files.extend(retained.clone().cloned())
     })?;
     workspace.state.commit_update(update)?;
+    copy_retained_files(workspace, &candidates).map(|()| true)
+}
+
+fn copy_retained_files(
+    workspace: &Workspace,
+    retained: &[(&LocalFile, RetainedFile)],
+) -> Result<()> {
     let files = &*workspace.files;
-    for (local, RetainedFile { location, .. }) in &candidates {
+    for (local, RetainedFile { location, .. }) in retained {
         files.create_temporary_directory(&files.get_path(split_path(location).0))?;
         files.copy_file(local, location, None)?;
     }
-    let directories = list_ancestors(retained.map(|file| file.location.as_str()));
-    files.sync_directories(directories.into_iter().map(String::from).collect()).map(|()| true)
+    let directories = list_ancestors(retained.iter().map(|(_, file)| file.location.as_str()));
+    files.sync_directories(directories.into_iter().map(String::from).collect())
+}
+
+/// Makes a durable copy of the working files of `writes`, whose versions the token may not look up, before
+/// a switch. The next branch's state cannot record them, so the returned warning names their directory.
+pub fn retain_hidden_files(workspace: &Workspace, writes: &[&Write]) -> Result<Option<String>> {
+    let (directory, mut retained) = (create_directory_name(), Vec::new());
+    for write in writes {
+        retained.extend(describe_retention(&workspace.prefix, &directory, write)?);
+    }
+    if retained.is_empty() {
+        return Ok(None);
+    }
+    copy_retained_files(workspace, &retained)?;
+    Ok(Some(format!(
+        "the token may not look up the versions of file_count={} replaced files, so directory={:?} has \
+         copies of them; delete it, unless a restore has lost those versions",
+        retained.len(),
+        dunce::simplified(&workspace.files.get_path(&directory))
+    )))
 }
 
 /// Returns whether a site has the version `id` of `key` with its content.

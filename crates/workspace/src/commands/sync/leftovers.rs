@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use deltastore_client::Result;
 use deltastore_model::fold_path;
 
-use crate::commands::executor::added_files::list_added_keys;
+use crate::commands::executor::added_files::{has_added_content, list_added_files};
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::find_unsaved_files;
 use crate::commands::status::collect_status;
@@ -113,10 +113,13 @@ pub async fn discard_changes(
     })?;
     workspace.state.commit_update(update)?;
     let (mut scan, mut unversioned) = scan_all_entries(workspace, selection)?;
-    let added_keys = list_added_keys(&workspace.state)?;
-    let is_kept = |Candidate { key, file, location, .. }: &mut Candidate| {
-        let is_untracked = location.is_some() && !file.is_tracked() && !added_keys.contains(key);
-        is_untracked && !is_marker(key) && protected.contains(key)
+    let added_files = list_added_files(&workspace.state)?;
+    let is_kept = |candidate: &mut Candidate| {
+        let Candidate { key, file, location, .. } = &*candidate;
+        let is_untracked = location.is_some() && !file.is_tracked() && !is_marker(key);
+        is_untracked
+            && protected.contains(key)
+            && !has_added_content(workspace, &added_files, candidate)
     };
     let mut kept_paths =
         Vec::from_iter(scan.candidates.extract_if(.., is_kept).map(|kept| kept.file.path));

@@ -1,0 +1,29 @@
+"""`resolve --tool` on a file that also has a conflict of paths."""
+
+import pytest
+
+from operations import open_dev
+from shelves.helpers import TEXT, clone_workspace, edit_line
+
+
+@pytest.mark.parametrize("is_blocked", [True, False])
+async def test_the_tool_decides_overlaps_beside_a_conflict_of_paths(tmp_path, is_blocked):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        main = await clone_workspace(admin, tmp_path / "main", prefix="game/main")
+        await main.save_files({"a": TEXT})
+        await main.run_command("branch", "create", "game/main", "game/dev")
+        dev = await clone_workspace(admin, tmp_path / "dev", prefix="game/dev")
+        await dev.run_command("mv", "a", "b")
+        await dev.save_files({"b": edit_line(TEXT, 2, b"theirs")})
+        path = "a" if is_blocked else "c"
+        if is_blocked:
+            main.write_files({"b": b"another file"})
+        else:
+            await main.run_command("mv", "a", path)
+        await main.save_files({path: edit_line(TEXT, 2, b"ours")})
+        await main.run_command("merge", "game/dev", expected_status=3)
+        await main.run_command("resolve", path, expected_status=3)
+        await main.run_command("resolve", path, "--tool", 'cp "$REMOTE" "$MERGED"')
+        await main.run_command("save", "-m", "Merge")
+        assert main.read_files()[path] == edit_line(TEXT, 2, b"theirs")
