@@ -51,7 +51,7 @@ Comparing values at the save was not enough: after `revert` and a new edit, a fi
 
 Two concurrent merges can each be right and together wrong: one brings a change, and the other starts after the source has reverted it, so it has nothing to write. The save checks its bases again.
 For the remaining race, the record has the destination's number. The destination then has both merges' differences from their old base, so the next base is the merge of both sources on that base, until a later
-merge has brought them again. Ignoring the overtaken record was wrong, since its files stay. A verdict stored with the number would not cover the merges of 0.4.0, so readers decide, and only for
+merge has brought them again ([two refinements](../bugs/workspace/race-correction-is-wrong.md)). Ignoring the overtaken record was wrong, since its files stay. A verdict stored with the number would not cover the merges of 0.4.0, so readers decide, and only for
 the merges that last brought a base. A lock would cost two WAN round trips, and a killed client would block everyone's merges.
 
 A merge without a difference deletes an unused path. Saving a file again, which was the plan, could conflict with someone's edit or lock.

@@ -13,10 +13,12 @@ enum Task {
     Saved(Snapshot),
     /// The merge of these nodes.
     Merged(Vec<NodeIndex>),
+    /// The merge of a base and two sides.
+    ThreeWay(Box<[Task; 3]>),
     /// The base of two sides.
     Base {
         sides: [Vec<NodeIndex>; 2],
-        /// The overtaken merges that the parent task adds.
+        /// The overtaken and correcting merges that the parent task adds.
         ignored: Vec<NodeIndex>,
         /// The folded directories whose tags the parent task adds.
         tag_keys: BTreeSet<String>,
@@ -49,18 +51,25 @@ impl Graph {
         start.map_or(number, |start| number.min(start.saturating_add(1)))..=number
     }
 
+    /// Returns the tree that the edge of `index` was made from.
+    fn find_start(&self, index: NodeIndex) -> Option<NodeIndex> {
+        self.find_node(&self.nodes[index].key, self.get_interval(index).start().saturating_sub(1))
+    }
+
+    /// Returns the sources of the edges after `start`, up to that of `last`.
+    fn list_sources(&self, start: NodeIndex, last: NodeIndex) -> impl Iterator<Item = NodeIndex> {
+        std::iter::successors(Some(last), |index| self.nodes[*index].previous)
+            .take_while(move |index| *index != start)
+            .filter_map(|index| Some(self.nodes[index].edge.as_ref()?.1))
+    }
+
     /// If other edges have entered the destination while the merge of `index` was made, returns its
     /// source, the tree that it was made from, and the one that it was applied to.
     fn find_overlap(&self, index: NodeIndex) -> Option<[NodeIndex; 3]> {
         let node = &self.nodes[index];
         let ((_, source), previous) = (node.edge.as_ref()?, node.previous?);
-        let start =
-            self.find_node(&node.key, self.get_interval(index).start().saturating_sub(1))?;
-        let earlier = std::iter::successors(Some(previous), |index| self.nodes[*index].previous);
-        let mut concurrent = earlier.take_while(|index| *index != start);
-        concurrent
-            .any(|index| self.nodes[index].edge.is_some())
-            .then_some([*source, start, previous])
+        let start = self.find_start(index)?;
+        self.list_sources(start, previous).next().map(|_| [*source, start, previous])
     }
 
     /// Returns the intervals of the edges into the folded directory `key` that are the last to bring one
@@ -118,6 +127,30 @@ impl Graph {
         })
     }
 
+    /// Returns the latest merge among `own_nodes` whose base was corrected for the `overtaken` one, with
+    /// its source and the tree that it was made from.
+    fn find_correcting_merge(
+        &self,
+        own_nodes: &HashSet<NodeIndex>,
+        (overtaken, [source, start, previous]): (NodeIndex, [NodeIndex; 3]),
+        ignored: &[NodeIndex],
+    ) -> Option<[NodeIndex; 3]> {
+        let merges = own_nodes.iter().filter(|index| !ignored.contains(index));
+        let mut merges = Vec::from_iter(merges.filter_map(|index| {
+            Some([*index, self.nodes[*index].edge.as_ref()?.1, self.find_start(*index)?])
+        }));
+        merges.sort_by_key(|[index, ..]| (self.nodes[*index].tree.number, *index));
+        let has_overtaken = |index| self.find_bases(&[index], &[overtaken]) == [overtaken];
+        // Both concurrent merges have brought the changes of these trees that `start` lacks.
+        let repeated = self.find_bases(&[source], &[previous]);
+        merges.into_iter().rfind(|[_, later_source, later_start]| {
+            !has_overtaken(*later_source) && has_overtaken(*later_start) && {
+                let shared = self.find_bases(&[*later_source], &repeated);
+                self.find_bases(&shared, &[start]) != shared
+            }
+        })
+    }
+
     /// Returns the newest revision of each file of the folded directory `key` among `indexes`.
     fn join_trees(&self, indexes: &HashSet<NodeIndex>, key: &str) -> Option<Snapshot> {
         let last = self.find_node(key, self.find_last_number(indexes, key)?)?;
@@ -149,17 +182,32 @@ impl Graph {
             |ignored, tag_keys| Task::Base { sides: sides.clone(), ignored, tag_keys };
         let Comparison { bases, own_nodes } = self.compare_sides([&sides[0], &sides[1]], ignored);
         for side in 0..2 {
-            // The destination has the changes of such a merge since its old base, as if they were picked.
-            if let Some((index, [source, start, _])) =
-                self.find_overtaken_merge((&sides[side], &own_nodes[side]), &bases, ignored)
-            {
-                let other = &sides[1 - side];
-                return Expansion::Merged(Box::new([
+            let (own, other) = (&sides[side], &sides[1 - side]);
+            let Some(overtaken) =
+                self.find_overtaken_merge((own, &own_nodes[side]), &bases, ignored)
+            else {
+                continue;
+            };
+            // The destination has the changes of a merge since the base that it used, as if they were picked.
+            let replay_merge = |[index, source, start]: [NodeIndex; 3]| {
+                Box::new([
                     Task::create_base(&[start], &self.find_bases(&[source], other)),
                     create_rest([ignored, &[index]].concat(), tag_keys.clone()),
                     Task::create_base(&[source], other),
-                ]));
+                ])
+            };
+            if let Some(merge) = self.find_correcting_merge(&own_nodes[side], overtaken, ignored) {
+                return Expansion::Merged(replay_merge(merge));
             }
+            // The replay covers only what `other` has of the concurrent sources. If the rest of them has
+            // made an undone change again, that needs no correction, and the recorded bases decide.
+            let (index, [source, start, _]) = overtaken;
+            let sources = Vec::from_iter(self.list_sources(start, index).chain(bases.clone()));
+            return Expansion::Merged(Box::new([
+                Task::Merged(self.compare_sides([own, &sources], ignored).bases),
+                Task::ThreeWay(replay_merge([index, source, start])),
+                Task::Merged(bases),
+            ]));
         }
         let tags = own_nodes.iter().flatten().map(|index| &self.nodes[*index]).filter(|n| n.is_tag);
         for key in &BTreeSet::from_iter(tags.map(|tag| tag.key.clone())) - tag_keys {
@@ -187,6 +235,7 @@ impl Graph {
                     Task::Merged(vec![*last]),
                 ])),
             },
+            Task::ThreeWay(parts) => Expansion::Merged(parts.clone()),
             Task::Base { sides, ignored, tag_keys } => self.expand_base(sides, ignored, tag_keys),
         }
     }

@@ -198,7 +198,8 @@ impl Client {
                                    ancestry; finish the cluster's upgrade";
                     Error::NeedsDecision(message.into())
                 })?;
-                for edge in copies.iter().filter(|edge| !edge.is_source_hidden) {
+                // Only a comparison needs the trees of tags, which the token may be unable to read.
+                for edge in copies.iter().filter(|e| points.len() > 1 && !e.is_source_hidden) {
                     let id = edge.source_tag.clone().map(|name| (fold_path(&edge.source), name));
                     let id = id.filter(|id| !ancestry.tags.contains_key(id));
                     new_tags.extend(id.map(|id| (id, (edge.source.clone(), edge.source_number))));
@@ -220,7 +221,8 @@ impl Client {
         Ok(ancestry)
     }
 
-    /// Returns the graph behind those of `points` that the token may read whole.
+    /// Returns the graph behind those of `points` that the token may read whole. In the graph of a single
+    /// point, a tag stands for the tree of its number.
     pub async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph> {
         let (mut merged, mut pending) = (MergeGraph::default(), BTreeSet::from([String::new()]));
         // A subdirectory sorts after the directory that names it, so none is loaded twice.

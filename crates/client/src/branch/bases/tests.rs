@@ -1,3 +1,5 @@
+mod races;
+
 use deltastore_model::FileRevision;
 use deltastore_model::api::AncestryEdgeDocument;
 
@@ -93,7 +95,11 @@ fn an_overtaken_merge_is_a_second_base_until_the_next_merge() {
         check_base(&[&race[..], &["c7 b6", "c8 a4 7"]].concat(), ["a9", "c9"], "a4");
     }
     // Both have brought changes of a third branch.
-    check_base(&["b2 a1", "c4 a3", "d6 a5", "b7 d6 6", "b8 c4 6"], ["a9", "b9"], "(a3 + a5 - a1)");
+    check_base(
+        &["b2 a1", "c4 a3", "d6 a5", "b7 d6 6", "b8 c4 6"],
+        ["a9", "b9"],
+        "((a3 + a5 - a1) + a5 - (c4 + d6 - a3))",
+    );
     // The last merge was made before the overtaken one arrived.
     check_base(&["b2 a1", "b6 a4 5", "b7 a3 5", "b8 a5 6"], ["a9", "b9"], "(a3 + a5 - a1)");
     check_base(&["b2 a1", "c3 a1", "a7 b4 6", "a8 c5 6"], ["a9", "c9"], "c5");
