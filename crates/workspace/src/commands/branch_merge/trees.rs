@@ -1,5 +1,7 @@
 //! The three saved trees of a merge of branches, without the files that are equal in all of them.
 
+mod subdirectories;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,6 +9,9 @@ use deltastore_client::{BranchPoint, Error, MergeGraph, Result, Tree, TreeSelect
 use deltastore_model::{BaseStep, ErrorCode, FileId, Snapshot, fold_path};
 
 use crate::commands::branch_merge::matching::{Triple, match_trees};
+use crate::commands::branch_merge::trees::subdirectories::{
+    join_moved_files, replace_subdirectory,
+};
 use crate::commands::merge::read_saved_text;
 use crate::paths::list_directories;
 use crate::plan::merge::sides::SavedFile;
@@ -48,6 +53,18 @@ pub struct Differences {
     pub has_source_changes: bool,
 }
 
+/// Returns the path of `file` in a base whose parts conflict about it.
+fn create_conflict_path(file: &SavedFile) -> TreePath {
+    TreePath::new(format!("{} (conflict)", file.path.as_str()))
+}
+
+/// Returns `file` with a content that identifies its conflict with `other`, or with a deletion.
+fn create_conflict_content(file: &SavedFile, other: Option<&SavedFile>) -> SavedFile {
+    let mut contents = [Some(file), other].map(|f| format!("{:?}", f.map(|f| f.value.content)));
+    contents.sort();
+    file.clone().with_text(format!("The merge bases conflict: {}\n", contents.join(", ")).into())
+}
+
 impl<'a> LoadedTrees<'a> {
     fn convert_heads(
         &self,
@@ -84,7 +101,13 @@ impl<'a> LoadedTrees<'a> {
             return Ok(None);
         };
         let [base, left, right] = triple;
-        let MergedFile::Present { path, content, mode } = merged else { return Ok(base) };
+        let MergedFile::Present { path, content, mode } = merged else {
+            let kept = left.as_ref().or(right.as_ref());
+            return Ok(kept.zip(base).map(|(kept, base)| match kept.value == base.value {
+                true => SavedFile { path: create_conflict_path(kept), ..kept.clone() },
+                false => create_conflict_content(kept, None),
+            }));
+        };
         let mut sides = left.iter().chain(&right);
         let mut file =
             sides.find(|side| Some(&side.value.content) == content.get_resolved()).cloned();
@@ -101,14 +124,11 @@ impl<'a> LoadedTrees<'a> {
                 (Some(base), Some(ours), Some(theirs)) => Some(
                     left.clone().with_text(replace_markers(merge_texts(&base, &ours, &theirs))),
                 ),
-                _ => base.clone(),
+                _ => Some(create_conflict_content(left, Some(right))),
             };
         }
         Ok(file.map(|mut file| {
-            let path = path.get_resolved().or(base.as_ref().map(|base| &base.path));
-            file.path = path
-                .cloned()
-                .unwrap_or_else(|| TreePath::new(format!("{} (conflict)", file.path.as_str())));
+            file.path = path.get_resolved().cloned().unwrap_or_else(|| create_conflict_path(&file));
             file.value.mode = mode.get_resolved().copied().unwrap_or(file.value.mode);
             file
         }))
@@ -280,13 +300,14 @@ pub async fn load_differences(
         }));
     }
     let trees = load_trees(depot, source, keys, !graph.has_copies()).await?;
+    let [ours, theirs] = [destination, source].map(|side| trees.get_tree((side, "")));
     let mut base = PartialTree { files: Vec::new(), tree: None };
     for (subdirectory, steps) in &plan {
-        base.files.retain(|file| !file.get_key().starts_with(subdirectory));
-        base.files.extend(trees.build_base(graph, subdirectory, steps).await?);
+        let files = trees.build_base(graph, subdirectory, steps).await?;
+        replace_subdirectory(&mut base.files, subdirectory, files, [&theirs.files, &ours.files]);
     }
-    let sides = [base, trees.get_tree((destination, "")), trees.get_tree((source, ""))];
-    let mut files = match_trees(depot, &trees.roots, sides).await?;
+    let mut files = match_trees(depot, &trees.roots, [base, ours, theirs]).await?;
+    join_moved_files(&trees.roots, &Vec::from_iter(plan.keys()), &mut files).await?;
     let get_entry = |file: &Option<SavedFile>| file.as_ref().map(SavedFile::to_entry);
     files.retain(|[base, _, theirs]| get_entry(base) != get_entry(theirs));
     for [_, ours, theirs] in &files {
