@@ -3,6 +3,7 @@
 - **Found by** a model tester.
 - **Symptom.** No pattern matched, and `save` stored the ignored files.
 - **Cause.** Only a file without any LF was refused.
-- **Fix.** Each line is checked. A CR before `]` passes, since the usual patterns for macOS have `Icon[\r]`.
+- **Fix.** In a file with an LF, a CR also ends a line, except before `]` or another line end, since the usual patterns for macOS have `Icon[\r]`.
+- **Wrong first fix.** Such a file was refused, and so no tag that had one could be synced.
 - **Cost.** None.
-- **Test.** `a_file_whose_patterns_cannot_match_is_refused_with_the_cause`.
+- **Test.** `ignore_files_accept_a_byte_order_mark_crlf_and_comments_in_any_encoding`.

@@ -24,16 +24,18 @@ fn parse_patterns(bytes: &[u8]) -> io::Result<Vec<Pattern>> {
     if bytes.contains(&0) || bytes.starts_with(b"\xff\xfe") || bytes.starts_with(b"\xfe\xff") {
         return Err(io::Error::other("all or part of it is UTF-16; save it as UTF-8"));
     }
-    let lines = bytes.split_inclusive(|&byte| byte == b'\n');
-    // The usual patterns for macOS have a CR in a character class, as in `Icon[\r]`.
-    let has_inner_cr = |line: &[u8]| {
-        line.trim_ascii_end().windows(2).any(|pair| pair[0] == b'\r' && pair[1] != b']')
-    };
-    if lines.clone().any(has_inner_cr) {
-        return Err(io::Error::other(
-            "it has lines that end with CR alone; save it with LF or CRLF",
-        ));
+    if !bytes.contains(&b'\n') && bytes.trim_ascii_end().contains(&b'\r') {
+        return Err(io::Error::other("its lines end with CR alone; save it with LF or CRLF"));
     }
+    // A file with both line ends may be in a tag, so it cannot be refused. The usual patterns for macOS
+    // have a CR of their own, as in `Icon[\r]` and `Icon\r\r\n`.
+    let mut bytes = bytes.to_vec();
+    for index in 1..bytes.len() {
+        if bytes[index - 1] == b'\r' && !b"]\r\n".contains(&bytes[index]) {
+            bytes[index - 1] = b'\n';
+        }
+    }
+    let lines = bytes.split_inclusive(|&byte| byte == b'\n');
     // Patterns are folded like keys, so that they match in any case and normalization form.
     let fold_line = |(index, line): (usize, &[u8])| match std::str::from_utf8(line) {
         Ok(line) => Ok(fold_path(line)),
@@ -139,6 +141,7 @@ mod tests {
         let texts = [
             &b"*.tmp\nBuild/\n!keep.tmp"[..],
             b"\xef\xbb\xbf*.tmp\r\n\r\n# caf\xe9\r\nBuild/ \r\n!keep.tmp\r\n",
+            b"*.tmp\rBuild/\r!keep.tmp\n",
             b"Icon[\r]\nIcon\r\r\n*.tmp\nBuild/\n!keep.tmp\n",
         ];
         for text in texts {
@@ -167,7 +170,6 @@ mod tests {
             (b"*.tmp\r\na\0\r\0\n\0", "UTF-16"),
             (b"*.tmp\ncaf\xe9\n", "line 2 is not UTF-8"),
             (b"*.tmp\rBuild/\r", "CR alone"),
-            (b"*.tmp\rBuild/\r*.log\n", "CR alone"),
         ];
         for (text, cause) in cases {
             assert!(parse_patterns(text).unwrap_err().to_string().contains(cause), "{cause}");
