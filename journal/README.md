@@ -268,6 +268,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The build loop ended during an outage](bugs/depot-log/build-loop-ends-in-outage.md)
 - [A cached tree page kept an outdated time, site or `forced` mark](bugs/depot-log/cached-page-keeps-stamp.md)
 - [A list of changes omitted an acknowledged save without saying so](bugs/depot-log/changes-omit-save-between-quorums.md)
+- [One cut-off node fails the locks of a healthy site](bugs/depot-log/cut-off-node-fails-locks.md)
 - [A forced unlock of one's own lock did not wait for its save](bugs/depot-log/forced-unlock-omits-save.md)
 - [A grant's number lacked the save that had released the lock](bugs/depot-log/grant-omits-releasing-save.md)
 - [Half of a branch counted as complete](bugs/depot-log/incomplete-mark-ends-early.md)
@@ -462,6 +463,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A save of a duplicate needed a holder of the original](bugs/storage/duplicate-needs-original.md)
 - [A volume without a free inode was not reported as full](bugs/storage/exhausted-inodes.md)
 - [After a failed recovery, a purge erased unrelated files](bugs/storage/failed-recovery-leaves-stale-index.md)
+- [A node whose `fsync` keeps failing refuses its intact contents](bugs/storage/failing-fsync-stops-reads.md)
 - [A file that held another valid encoding was served and never repaired](bugs/storage/file-with-another-encoding.md)
 - [A full node fetched what it lacked again and again](bugs/storage/full-node-refetches.md)
 - [A full node could not be relieved](bugs/storage/full-node-stays-full.md)
@@ -529,6 +531,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`cherry-pick` applied a part of a merge](bugs/workspace/cherry-pick-applies-part-of-merge.md)
 - [A clone had the holder name of a moved workspace](bugs/workspace/clone-shares-holder-name.md)
 - [A clone took the locks of a moved workspace](bugs/workspace/clone-takes-moved-locks.md)
+- [A base that combined several trees hid changes](bugs/workspace/combined-merge-bases.md)
 - [Other commands did not know of an unsaved merge](bugs/workspace/commands-ignore-unsaved-merge.md)
 - [Readers ignored one of two concurrent merges, and took quadratic or exponential time](bugs/workspace/concurrent-merges-lose-a-record.md)
 - [A branch of copies could be created inside another branch](bugs/workspace/copied-branch-inside-branch.md)
@@ -609,7 +612,9 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A copy between `Packages/` and `Assets/` kept its GUID](bugs/workspace/package-copy-keeps-guid.md)
 - [An exact sync of a part deleted files that its tree ignores](bugs/workspace/partial-exact-sync-uses-latest-patterns.md)
 - [`diff -p` showed equal lines for changed bytes](bugs/workspace/patch-hides-changed-bytes.md)
+- [A conflict of paths kept the merge tool from its overlaps](bugs/workspace/path-conflict-hides-overlaps.md)
 - [`undo` and `cherry-pick` changed an outdated file](bugs/workspace/pick-changes-outdated-file.md)
+- [`cherry-pick` needed the right to read a tag behind its source](bugs/workspace/pick-needs-right-to-read-tag.md)
 - [The pick of a rename did nothing after a move to a denied path](bugs/workspace/pick-of-file-moved-to-denied-path.md)
 - [`cherry-pick` patched another file with the same path](bugs/workspace/pick-patches-unrelated-file.md)
 - [A picked or undone chain of renames moved an edit to another file](bugs/workspace/picked-chain-moves-edit.md)
@@ -618,6 +623,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A pinned lockable file was changed without a lock](bugs/workspace/pinned-file-changed-without-lock.md)
 - [A listing omits a directory whose folded name is not in NFC](bugs/workspace/prefix-folded-twice.md)
 - [A purged head kept its fix from being merged](bugs/workspace/purged-head-blocks-merge.md)
+- [The correction after two concurrent merges removed a change, or was applied twice](bugs/workspace/race-correction-is-wrong.md)
 - [A read-only output directory stopped the build loop](bugs/workspace/read-only-output-stops-build-loop.md)
 - [Reading commands failed in a read-only workspace](bugs/workspace/read-only-workspace.md)
 - [A rebuilt state took an undo for an outdated file](bugs/workspace/rebuilt-state-discards-undo.md)

@@ -106,6 +106,9 @@ OPEN_BUGS = [
     "operator/replication_lag_restarts_from_zero",
     "reports/blame_credits_merged_lines_to_merger",
     "reports/imported_branch_cannot_be_merged",
+    "storage/failing_fsync_stops_reads",
+    "storage/cut_off_node_fails_locks_of_healthy_site",
+    "branches/merge_into_tag_branch_restores_deleted_file",
 ]
 # Their set-up must win a race. One that has lost it has shown nothing, and is repeated.
 RACING_SETUPS = [
