@@ -12,7 +12,7 @@ import signal
 import threading
 import time
 
-from storage_support import IS_CONTROL, Deployment, run_reproduction
+from known_support import IS_CONTROL, Deployment, run_reproduction
 
 PAUSE_S = 0.15
 ROUND_COUNT = 8

@@ -14,7 +14,7 @@ import subprocess
 import sys
 import time
 
-from storage_support import (
+from known_support import (
     IS_CONTROL,
     Deployment,
     require_condition,
