@@ -132,6 +132,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Figures of 0.2.0](measurements/figures-of-0.2.0.md)
 - [Figures of 0.3.0 beside the release 49ab8a7](measurements/figures-of-0.3.0.md)
 - [Figures of commit 748b64b](measurements/figures-of-748b64b.md)
+- [Checks and cost of the first fixes after 0.4.0](measurements/first-fixes-after-0.4.0.md)
 - [Five million files and fifty branches](measurements/five-million-files.md)
 - [The target at full size, for 0.4.0](measurements/full-size-of-0.4.0.md)
 - [The independent check of 0.4.0](measurements/independent-check-of-0.4.0.md)

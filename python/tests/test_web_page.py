@@ -680,6 +680,7 @@ def test_comparison_shows_bytes_that_are_not_utf_8(page, client, token, depot):
     client.save_file(old.path, b"Caf\xe8\n" + unchanged, parents=[old])
     sign_in(page, token)
     open_view(page, view="change", prefix=f"{depot}/", change=2)
+    expect(page.locator("main")).to_have_attribute("data-view", "change")
     compare_row(page, "shop.ini")
     expect(page.locator("del, ins")).to_have_text(["Caf\\xe9", "Caf\\xe8"])
     expect(page.locator(".lines tbody tr").last).to_have_text("22na\u00efve \U0001f480")
@@ -692,10 +693,13 @@ def test_file_of_a_branch_merge_is_merged_and_new(page, client, token, depot):
     client.list_changes(f"{depot}/")
     sign_in(page, token)
     open_view(page, view="change", prefix=f"{depot}/", change=2)
+    # The previous view, which has many such cells, stays until this one has loaded.
+    expect(page.locator("main")).to_have_attribute("data-view", "change")
     expect(page.locator("td:nth-child(2)")).to_have_text("merged")
     compare_row(page, "feature")
     expect(page.locator("ins")).to_have_text("health")
     open_view(page, view="history", path=entry["path"])
+    expect(page.locator("main")).to_have_attribute("data-view", "history")
     expect(page.get_by_text(f"merged from {source.path}")).to_be_visible()
 
 
