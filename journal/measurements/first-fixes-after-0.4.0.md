@@ -27,3 +27,4 @@ An attempt with `standard-load` gave no figure, because both commits exceeded a 
 - One run of the independent check at 634860e5, at a load above 100, had 138,691 replies and no loss or wrong content. It reported 60 violations: 50 of parity's lag, 6 of [locks](../bugs/depot-log/cut-off-node-fails-locks.md), and 4 that the tester put down to the checker.
 - `deltastore-bench faults` timed out once in a recovery at a load of 145, and passed in both runs on an idle machine.
 - A browser test failed once, because it read the previous view. It now waits for its own.
+- A test of the proxy failed once, because its write went to the second URL. By reading, the proxy suspected the first; the test now repeats until a write passes the link.

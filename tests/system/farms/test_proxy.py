@@ -297,9 +297,17 @@ async def test_a_write_is_sent_once_and_never_in_part(cluster, tmp_path):
         upstream = replace(link.client, url=f"{link.client.url},{admin.url}")
         async with open_proxy(upstream, tmp_path, **FIXED_URL) as proxy:
             link.cut_marker = b"PUT /v1/files/once/lost"
-            reply = await proxy.client.send_once("PUT", "/v1/files/once/lost", b"content")
+            # On a busy machine the proxy can suspect the link, and prefers the other URL until a
+            # read has probed it.
+            for index in range(100):
+                path = f"once/lost{index}"
+                reply = await proxy.client.send_once("PUT", f"/v1/files/{path}", b"content")
+                if link.marked_request_count > 0:
+                    break
+                await proxy.client.get_heads(path)
+                await asyncio.sleep(0.1)
             reply.check_error(504, "outcome_unknown")
-            assert (link.marked_request_count, len(await admin.get_log("once/lost"))) == (1, 1)
+            assert (link.marked_request_count, len(await admin.get_log(path))) == (1, 1)
             async with start_request(proxy.client, "PUT", "/v1/files/once/cut", 2 * MIB) as request:
                 await request.send_bytes(bytes(MIB))
                 request.writer.write_eof()
