@@ -1,8 +1,8 @@
-"""Prints the waits, the phases and the machines' use of a `studio-day` on separate machines.
+"""Prints the waits, the phases and the machines' use of a `studio-day` or a `standard-load`.
 
-Each directory is one machine's. It has `name`, and xz files: `host.jsonl` from sample_host.py, a
-generator's `samples.csv` and `samples.phases.jsonl`, or a node's log `node.jsonl`. A node's directory
-also has `start`, the Unix time at which the load began.
+Each directory is named after one machine, such as `a1` or `artists-a1`. Its files, plain or in xz,
+are `host.jsonl` from sample_host.py, a generator's `samples.csv` and `samples.phases.jsonl`, or a
+node's log `node.jsonl`. With `host.jsonl`, one has `start`, the Unix time at which the load began.
 """
 
 import argparse
@@ -11,7 +11,7 @@ import json
 import lzma
 from collections import Counter, defaultdict
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
@@ -40,6 +40,8 @@ class Sample:
 
 
 def read_lines(path: Path) -> list[str]:
+    if path.exists():
+        return path.read_text().splitlines()
     path = path.with_name(path.name + ".xz")
     return lzma.decompress(path.read_bytes()).decode().splitlines() if path.exists() else []
 
@@ -122,7 +124,9 @@ def name_activity(site: str, active: list[Phase]) -> str:
 
 def attribute_time(sample: Sample, phases: list[Phase]) -> Counter[str]:
     command = next(phase for phase in phases if phase.kind == "command")
-    site = get_site(sample.machine)
+    handlers = [phase.machine for phase in phases if phase.kind == "handle"]
+    site = get_site(handlers[0] if handlers else sample.machine)
+    phases = [replace(p, machine=site) if p.machine == sample.machine else p for p in phases]
     commits = [
         phase
         for phase in phases
@@ -155,13 +159,15 @@ def print_waits(samples: list[Sample]) -> None:
             compute_quantile((s.get_number("latency_ms") for s in done), q) for q in (0.5, 0.99)
         ]
         ratios = [compute_quantile(map(Sample.compute_ratio, done), q) for q in (0.5, 0.9, 0.99)]
+        slowest = sorted(map(Sample.compute_ratio, done))[len(done) * 19 // 20 :]
         print(
             f"  {actor:10} {kind:8} count={len(group):<6} "
             f"failed={sum(s.row['has_failed'] == 'true' for s in group):<4} "
             f"MB={sum(s.get_number('size') for s in done) / 1e6:<8.0f} "
             "ms p50/p99={:.0f}/{:.0f}  wait/limit p50/p90/p99={:.2f}/{:.2f}/{:.2f}".format(
                 *waits, *ratios
-            )
+            ),
+            f"slowest 5%={mean(slowest):.2f}",
         )
 
 
@@ -236,7 +242,7 @@ def main() -> None:
         "--slowest", nargs=3, metavar=("PERIOD", "KIND", "COUNT"), help="print these traces"
     )
     arguments = parser.parse_args()
-    machines = {(path / "name").read_text().strip(): path for path in arguments.directories}
+    machines = {path.name: path for path in arguments.directories}
     traces, periods = load_traces(machines), defaultdict(list)
     align_clocks(traces)
     for machine, directory in machines.items():
@@ -246,9 +252,8 @@ def main() -> None:
         index, kind, count = arguments.slowest
         print_slowest([s for s in periods[int(index)] if s.row["kind"] == kind], traces, int(count))
         return
-    start_s = next(
-        int((d / "start").read_text()) for d in machines.values() if (d / "start").exists()
-    )
+    start_paths = [directory / "start" for directory in machines.values()]
+    start_s = next((int(path.read_text()) for path in start_paths if path.exists()), 0)
     for index, samples in sorted(periods.items()):
         if len(samples) > len(periods[0]) / 4:
             print(f"period {index}; CPU in cores, bytes in MB/s, stalls and busy times as shares")

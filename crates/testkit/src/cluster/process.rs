@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -63,6 +64,8 @@ pub struct Processes {
     nodes: Mutex<BTreeMap<Name, Process>>,
     /// `deltastore dev` and the restarted nodes, each the leader of its own process group.
     children: Mutex<Vec<Child>>,
+    /// With this, a restarted node has a JSON log of its own.
+    log_directory: OnceLock<PathBuf>,
     cluster_directory: PathBuf,
     directory: TempDir,
 }
@@ -76,8 +79,8 @@ impl Processes {
         if manifest_path.exists() {
             fs::remove_file(&manifest_path)?;
         }
-        let (nodes, children) = Default::default();
-        let processes = Self { nodes, children, cluster_directory, directory };
+        let (nodes, children, log_directory) = Default::default();
+        let processes = Self { nodes, children, log_directory, cluster_directory, directory };
         let mut command = Command::new(options.get_binary()?);
         command.arg("dev").arg("--dir").arg(processes.get_cluster_directory());
         command.args(["--sites", &options.sites.to_string()]);
@@ -87,7 +90,7 @@ impl Processes {
         let format_setting = |mbit_s| format!("--set=transport.emulated_wan_mbit_s={mbit_s}");
         command.args(options.wan_mbit_s.map(format_setting));
         command.args(options.settings.iter().flat_map(|setting| ["--set", setting]));
-        let dev = processes.spawn_process(command)?;
+        let dev = processes.spawn_process(command, &processes.get_log_path())?;
 
         let load_manifest = async || match dev.is_running() {
             true => Manifest::load(&manifest_path).map(Some),
@@ -121,8 +124,8 @@ impl Processes {
         copy_directory(self.directory.path(), output_directory)
     }
 
-    fn spawn_process(&self, mut command: Command) -> Result<Process> {
-        let log = File::options().create(true).append(true).open(self.get_log_path())?;
+    fn spawn_process(&self, mut command: Command, log_path: &Path) -> Result<Process> {
+        let log = File::options().create(true).append(true).open(log_path)?;
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
         let child = command.spawn().with_context(|| format!("command={command:?}"))?;
         let process = Process::new(child.id());
@@ -172,10 +175,23 @@ impl Processes {
             let (program, arguments) = node.command.split_first().context("command is empty")?;
             let mut command = Command::new(program);
             command.args(arguments);
-            let process = self.spawn_process(command)?;
+            let mut log_path = self.get_log_path();
+            if let Some(directory) = self.log_directory.get() {
+                command.arg("--json");
+                fs::create_dir_all(directory.join(&*node.name))?;
+                log_path = directory.join(&*node.name).join("node.jsonl");
+            }
+            let process = self.spawn_process(command, &log_path)?;
             self.nodes.lock().insert(node.name.clone(), process);
         }
         Ok(())
+    }
+
+    /// Restarts `nodes`, which from now on log to `NAME/node.jsonl` in `log_directory`.
+    pub async fn restart_with_logs(&self, nodes: &[Node], log_directory: &Path) -> Result<()> {
+        self.log_directory.get_or_init(|| log_directory.into());
+        self.kill_nodes(nodes).await?;
+        self.start_nodes(nodes)
     }
 
     /// Returns the node's data directory, which must be one that this cluster created.

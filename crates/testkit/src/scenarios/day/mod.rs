@@ -4,6 +4,7 @@ mod artist;
 mod context;
 mod farm;
 mod lineage;
+mod node_fault;
 mod poller;
 pub mod recording;
 mod replayed_saves;

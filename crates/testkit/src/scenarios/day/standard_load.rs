@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
+use rustix::thread::{CpuSet, sched_getaffinity};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Day;
 use super::context::Actor;
+use super::node_fault::{Fault, apply_fault, set_affinity};
 use super::site::LEAD;
 use crate::cluster::Cluster;
-use crate::scenarios::Bench;
+use crate::scenarios::{Bench, REPLICATION_TIMEOUT};
 
 const SAVES_PER_S: f64 = 10.0;
 const ARTIST_COUNT: f64 = 8.0;
@@ -30,12 +31,6 @@ const IDLE_CORE_COUNT: f64 = 0.3;
 /// Nodes compress a file again 30 s after its last save.
 const IDLE_DELAY_MIN_S: u64 = 32;
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Fault {
-    Kill,
-    Pause,
-}
-
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// The output of `record-histories`
@@ -46,7 +41,7 @@ pub struct Arguments {
     /// The default gives more than 1,000 saves by workspaces
     #[arg(long, default_value_t = 270.0)]
     duration_s: f64,
-    /// Stop node a2 from 20% to 95% of the duration
+    /// Disturb node a2 from 20% to 95% of the duration
     #[arg(long, value_enum)]
     fault: Option<Fault>,
     /// The longest wait for background work to end, before and after the load
@@ -55,6 +50,9 @@ pub struct Arguments {
     /// Also write every operation to this CSV file
     #[arg(long, value_name = "FILE")]
     samples: Option<PathBuf>,
+    /// Give each node a JSON log, as `NAME/node.jsonl` in this directory
+    #[arg(long, value_name = "DIRECTORY")]
+    node_logs: Option<PathBuf>,
 }
 
 impl Arguments {
@@ -84,20 +82,6 @@ impl Arguments {
     }
 }
 
-/// Restricts this process, and those that it starts from now on, to `cpus`.
-fn set_affinity(cpus: &[usize]) -> Result<()> {
-    let mut cpu_set = CpuSet::new();
-    cpus.iter().for_each(|&cpu| cpu_set.set(cpu));
-    for task in std::fs::read_dir("/proc/self/task")? {
-        let thread_id = Pid::from_raw(task?.file_name().to_string_lossy().parse()?);
-        match sched_setaffinity(thread_id, &cpu_set) {
-            Err(rustix::io::Errno::SRCH) => {}
-            result => result.with_context(|| format!("cpus={cpus:?}"))?,
-        }
-    }
-    Ok(())
-}
-
 /// Returns the seconds until the nodes were idle, or `None` after `idle_timeout_s`.
 async fn wait_until_idle(cluster: &Cluster, idle_timeout_s: u64) -> Option<f64> {
     for elapsed_s in 0..idle_timeout_s {
@@ -111,19 +95,13 @@ async fn wait_until_idle(cluster: &Cluster, idle_timeout_s: u64) -> Option<f64> 
     None
 }
 
-async fn inject_fault(cluster: &Cluster, arguments: &Arguments) -> Result<()> {
+async fn inject_fault(cluster: &Cluster, arguments: &Arguments, node_cpus: &[usize]) -> Result<()> {
     let Some(fault) = arguments.fault else { return Ok(()) };
     let node = cluster.target.nodes.iter().find(|node| *node.name == *FAULTY_NODE_NAME);
-    let nodes = std::slice::from_ref(node.context("--fault needs the node a2")?);
-    let (processes, origin) = (cluster.get_processes()?, Instant::now() + LEAD);
+    let (node, origin) = (node.context("--fault needs the node a2")?, Instant::now() + LEAD);
     let get_time = |fraction| origin + Duration::from_secs_f64(arguments.duration_s * fraction);
     sleep_until(get_time(FAULT_PERIOD.0)).await;
-    match fault {
-        Fault::Kill => processes.kill_nodes(nodes).await?,
-        Fault::Pause => processes.pause_nodes(nodes).await?,
-    }
-    sleep_until(get_time(FAULT_PERIOD.1)).await;
-    processes.start_nodes(nodes)
+    apply_fault((cluster, node), fault, node_cpus, get_time(FAULT_PERIOD.1)).await
 }
 
 /// Returns, for each second, the items that the reachable nodes have yet to replicate or number.
@@ -167,32 +145,38 @@ pub async fn run_standard_load(bench: &mut Bench, arguments: Arguments) -> Resul
     let cpus = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&cpu| allowed_cpus.is_set(cpu)));
     ensure!(cpus.len() > 1, "cpus={cpus:?}, expected at least two");
     let (node_cpus, client_cpus) = cpus.split_at(cpus.len() * 3 / 4);
-    set_affinity(node_cpus)?;
+    set_affinity(std::process::id(), node_cpus)?;
     let cluster = Cluster::open(&bench.options).await?;
-    set_affinity(&cpus)?;
+    if let Some(directory) = &arguments.node_logs {
+        cluster.get_processes()?.restart_with_logs(&cluster.target.nodes, directory).await?;
+        cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
+    }
+    set_affinity(std::process::id(), &cpus)?;
     let mut day = Day::preload(bench, &cluster, day_arguments).await?;
-    set_affinity(client_cpus)?;
+    set_affinity(std::process::id(), client_cpus)?;
     let initial_idle_s = wait_until_idle(&cluster, arguments.idle_timeout_s).await;
 
     let get_stored_bytes = || cluster.get_site_mean(|status| status.content_bytes);
     let (initial_bytes, initial_cpu_s) = (get_stored_bytes().await?, cluster.read_cpu_seconds());
     let (farms, fault_result, backlog) = tokio::join!(
         day.run_load(),
-        inject_fault(&cluster, &arguments),
+        inject_fault(&cluster, &arguments, node_cpus),
         sample_backlog(&cluster, arguments.duration_s)
     );
     let load_cpu_s = cluster.read_cpu_seconds() - initial_cpu_s;
     let idle_s = wait_until_idle(&cluster, arguments.idle_timeout_s).await;
     let cpu_s = cluster.read_cpu_seconds() - initial_cpu_s;
     let stored_bytes = get_stored_bytes().await.map_or(f64::NAN, |bytes| bytes - initial_bytes);
-    set_affinity(&cpus)?;
+    set_affinity(std::process::id(), &cpus)?;
     let result = fault_result.and(day.finish_load(bench, farms));
 
     let saved_bytes: u64 = day.recorder.saved_versions.lock().iter().map(|saved| saved.0).sum();
     let saved_mb = saved_bytes as f64 / 1e6;
     // A killed node takes its CPU time with it.
-    let compute_ms_per_mb =
-        |cpu_s: f64| arguments.fault.map_or(1e3 * cpu_s / saved_mb, |_| f64::NAN);
+    let compute_ms_per_mb = |cpu_s: f64| match arguments.fault {
+        Some(Fault::Kill) => f64::NAN,
+        _ => 1e3 * cpu_s / saved_mb,
+    };
     let third = backlog.len() / 3;
     let compute_mean = |counts: &[f64]| counts.iter().sum::<f64>() / counts.len() as f64;
     let mut figures = summarize_commands(&day);
