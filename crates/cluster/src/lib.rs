@@ -29,6 +29,7 @@ mod restore;
 mod rpc;
 mod save;
 mod settings;
+mod slowness;
 mod status;
 mod storage;
 mod terms;

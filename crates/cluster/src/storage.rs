@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
-use crate::executor::{Executor, PollTimer};
+use crate::executor::{Executor, LatenessGuard, PollTimer};
 use crate::rpc::{Failure, Outcome, Rpc};
 use crate::worker::{Worker, WorkerState};
 
@@ -92,9 +92,12 @@ pub(crate) trait StoreObserver: Send + Sync {
     }
 }
 
+/// The guard stays until the sync has ended, even if its request was cancelled.
+type SyncWaiter = (oneshot::Sender<Outcome<()>>, Option<LatenessGuard>);
+
 #[derive(Default)]
 struct SyncQueue {
-    waiters: Vec<oneshot::Sender<Outcome<()>>>,
+    waiters: Vec<SyncWaiter>,
     is_syncing: bool,
 }
 
@@ -106,8 +109,8 @@ impl SyncQueue {
     }
 }
 
-fn notify_waiters(waiters: Vec<oneshot::Sender<Outcome<()>>>, outcome: &Outcome<()>) {
-    for waiter in waiters {
+fn notify_waiters(waiters: Vec<SyncWaiter>, outcome: &Outcome<()>) {
+    for (waiter, _) in waiters {
         let _ = waiter.send(outcome.clone());
     }
 }
@@ -275,7 +278,7 @@ impl<S: Store> Storage<S> {
         let (sender, receiver) = oneshot::channel();
         let was_syncing = {
             let mut queue = self.queue.lock();
-            queue.waiters.push(sender);
+            queue.waiters.push((sender, self.executor.lateness.begin_operation()));
             std::mem::replace(&mut queue.is_syncing, true)
         };
         if !was_syncing {

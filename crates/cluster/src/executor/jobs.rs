@@ -13,6 +13,7 @@ use tokio::sync::{SemaphorePermit, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::job_queue::{JobQueues, SaveStep, run_with_permit};
+use super::lateness::LatenessMeter;
 use super::throttle::{DutyCycle, THROTTLED_BYTES_MAX, Throttle, run_yielding};
 
 /// The largest content that a store operation handles on an async thread.
@@ -37,6 +38,8 @@ pub(crate) struct Executor {
     #[new(default)]
     throttle: Throttle,
     job_queues: JobQueues,
+    #[new(default)]
+    pub lateness: LatenessMeter,
     /// A content disk may hang, and must not take the async threads with it.
     #[new(default)]
     has_content_disks: AtomicBool,
@@ -168,11 +171,15 @@ impl Executor {
     ) -> T {
         let context = JobContext::get_current();
         context.raise_size(size);
+        let lateness_guard = self.lateness.begin_operation();
         let phase = Phase::start("queue", || size);
         let permit = self.job_queues.acquire_permit(context, size).await;
         drop(phase);
         // A job outlives a cancelled request, so it holds the permit itself.
-        let run = move |target: &C| run_with_permit(permit, || job(target));
+        let run = move |target: &C| {
+            let _lateness_guard = lateness_guard;
+            run_with_permit(permit, || job(target))
+        };
         self.run_job(target, self.is_short_content(size), run).await
     }
 

@@ -3,6 +3,7 @@
 mod gauge;
 mod job_queue;
 mod jobs;
+mod lateness;
 mod polling;
 mod shared_run;
 mod throttle;
@@ -10,6 +11,7 @@ mod throttle;
 pub(crate) use gauge::{Gauge, GaugeGuard};
 pub(crate) use job_queue::{JobPermit, JobQueues, SaveStep, get_job_permit};
 pub(crate) use jobs::Executor;
+pub(crate) use lateness::LatenessGuard;
 pub(crate) use polling::PollTimer;
 pub(crate) use shared_run::SharedRuns;
 pub(crate) use throttle::{

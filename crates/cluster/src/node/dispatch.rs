@@ -50,6 +50,7 @@ use crate::save::{
     AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, ReplicateBatch, StoreBatch,
     StoreContent,
 };
+use crate::slowness::AnnounceSlowness;
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
@@ -140,6 +141,7 @@ define_request_kinds! {
     166 => StoreSpares at spare_receiver,
     184 => GetSpareGeneration at spare_receiver,
     167 => ProbePeer at rpc,
+    168 => AnnounceSlowness at rpc,
     50 => ListContents at inspector,
     51 => VerifyContent at inspector,
     52 => MeasureLoad at membership,

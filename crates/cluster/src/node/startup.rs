@@ -23,6 +23,7 @@ use crate::repair::{
 };
 use crate::replication::{AntiEntropyWorker, CatchUpWorker, Replicator};
 use crate::settings::Settings;
+use crate::slowness::SlownessWorker;
 use crate::storage::MaintenanceWorker;
 use crate::terms::Terms;
 use crate::warm_up::WarmUpWorker;
@@ -167,6 +168,7 @@ impl Node {
             terms.clone(),
             changes.clone(),
         ));
+        workers.start_worker(SlownessWorker::new(executor.clone(), rpc.clone()));
         let layout_file = consensus.layout_file.clone();
         workers.start_worker(LayoutFileWorker::new(layout_file, rpc.clone(), changes.clone()));
         workers.start_worker(MembershipWorker::new(self.membership.clone(), changes));

@@ -181,7 +181,9 @@ impl Rpc {
             if let others @ [_, ..] = &mut first[self_count..] {
                 others.rotate_left(self.executor.generate_random() as usize % others.len());
             }
-            first.sort_by_cached_key(|peer| peer.get_health());
+            first.sort_by_cached_key(|peer| {
+                (peer.get_health(), !peer.is_self && view.is_avoided(peer))
+            });
             let is_quorum = |count: &usize| {
                 site.has_quorum(partition, |name| {
                     first[..*count].iter().any(|peer| peer.name == *name)

@@ -61,6 +61,8 @@ pub(crate) struct Peer {
     progress_time: Mutex<Option<Instant>>,
     /// The last time at which the link was found to be congested.
     congestion_time: Mutex<Option<Instant>>,
+    /// The end of the last period for which the peer has announced that it is slow.
+    slowness_end_time: Mutex<Option<Instant>>,
     timeout_count: AtomicU64,
     /// See `run_background_transfer`.
     background_lock: ProgressLock,
@@ -85,6 +87,7 @@ impl Peer {
             raised_margin: Mutex::new(None),
             progress_time: Mutex::new(None),
             congestion_time: Mutex::new(None),
+            slowness_end_time: Mutex::new(None),
             timeout_count: AtomicU64::new(0),
             background_lock: Default::default(),
             is_probing: AtomicBool::new(false),
@@ -124,6 +127,20 @@ impl Peer {
     /// Returns whether other nodes act in place of this peer.
     pub fn is_silent(&self) -> bool {
         self.is_silent_for(if self.is_remote { WAN_SUSPICION_GRACE } else { SUSPICION_GRACE })
+    }
+
+    pub fn mark_slow(&self, period: Duration) {
+        *self.slowness_end_time.lock() = Some(Instant::now() + period);
+    }
+
+    /// Returns whether the jobs or syncs of this peer, which may be this node, have lately been late. It
+    /// may answer pings nonetheless. In an overloaded site, that is true of every node.
+    pub fn is_slow(&self) -> bool {
+        self.was_slow_within(Duration::ZERO)
+    }
+
+    pub fn was_slow_within(&self, duration: Duration) -> bool {
+        self.slowness_end_time.lock().is_some_and(|time| Instant::now() < time + duration)
     }
 
     /// Any reply bounds the round trip from above, so the estimate falls at once and rises slowly.

@@ -13,6 +13,8 @@ use super::peer::{Health, Peer};
 
 /// The number of holders, owner included, that a save or a read tries at one site.
 const HOLDER_COUNT: usize = 3;
+/// A site is overloaded if more than its nodes divided by this, rounded up, are slow or silent.
+const SLOW_NODE_DIVISOR: usize = 4;
 
 pub(crate) type Peers = Vec<Arc<Peer>>;
 
@@ -141,6 +143,16 @@ impl View {
         let peers = self.local_peers.iter().filter(|peer| peer.is_silent());
         let names = Vec::from_iter(peers.map(|peer| peer.name.clone()));
         if 2 * names.len() <= self.local_peers.len() { names } else { Vec::new() }
+    }
+
+    /// Returns whether `peer` is slow, and its site is not overloaded, so that others can do its work.
+    pub fn is_avoided(&self, peer: &Peer) -> bool {
+        peer.is_slow()
+            && self.layout.find_node(&peer.name).is_some_and(|(site, _)| {
+                let peers = self.get_site_peers(site);
+                let count = peers.iter().filter(|peer| peer.is_slow() || peer.is_silent()).count();
+                count < peers.len() && count <= peers.len().div_ceil(SLOW_NODE_DIVISOR)
+            })
     }
 
     /// Returns the nodes of the other active sites that were not removed as dead.
