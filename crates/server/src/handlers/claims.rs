@@ -6,14 +6,17 @@ use std::sync::Arc;
 use deltastore_cluster::{EntryRequest, EntrySource, Node};
 use deltastore_model::api::{ClaimReply, ClaimRequest};
 use deltastore_model::{
-    ChangeHeader, ContentHash, FilePath, IdempotencyKey, NumberQuery, PathPrefix, Result,
+    ChangeHeader, ContentHash, Entry, FilePath, IdempotencyKey, NumberQuery, PathPrefix, Result,
 };
 
+use super::shelves::find_shelved_versions;
 use crate::http::*;
 use crate::service::Call;
 use crate::tags::find_first_root;
 
 const BODY_BYTES_MAX: usize = 64 << 10;
+/// Release 0.3.1 claims this and a folded path, under no prefix, before it purges all versions of the path.
+const PURGE_CLAIM_PREFIX: &str = "purge-";
 
 async fn find_value(
     node: &Arc<Node>,
@@ -37,11 +40,38 @@ pub async fn read_claim(
     find_value(node, &create_claim_path(prefix, name)?.1, NumberQuery::Last).await
 }
 
+/// Fails if `path` has a shelved content, which a client of 0.3.1 would omit from its purge.
+async fn check_unshelved(node: &Node, path: &FilePath) -> Result<()> {
+    let is_readable = |entry: &Entry| {
+        (entry.content)
+            .is_some_and(|c| c.size > 0 && !node.is_purged(entry.storage_key, Some(c.hash)))
+    };
+    let mut cursor = None;
+    loop {
+        let versions;
+        (versions, cursor) = find_shelved_versions(node, path, cursor).await?;
+        if versions.iter().any(|version| is_readable(&version.entry)) {
+            return Err(create_request_error(format!(
+                "nothing was purged, because path={path:?} has shelved versions, which this client \
+                 cannot list; run the command with release 0.4.0 or later"
+            )));
+        } else if cursor.is_none() {
+            return Ok(());
+        }
+    }
+}
+
 pub async fn claim_value(call: &mut Call) -> HandlerResult {
     call.principal.check_write_any()?;
     let request: ClaimRequest = call.read_json(BODY_BYTES_MAX).await?;
     let (node, prefix) = (&call.service.node, PathPrefix::parse(&request.prefix)?);
     call.principal.check_write_all(&prefix)?;
+    if request.prefix.is_empty()
+        && call.principal.check_admin().is_ok()
+        && let Some(Ok(path)) = request.name.strip_prefix(PURGE_CLAIM_PREFIX).map(FilePath::parse)
+    {
+        check_unshelved(node, &path).await?;
+    }
     let (hash, path) = create_claim_path(&prefix, &request.name)?;
     let mut value = find_value(node, &path, NumberQuery::Last).await?;
     if let (None, Some(proposed_value)) = (&value, request.value) {

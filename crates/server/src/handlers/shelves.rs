@@ -356,22 +356,33 @@ pub async fn delete_shelf(call: &mut Call) -> HandlerResult {
     Ok(create_empty_response())
 }
 
+/// Returns the versions of `path` with a content in one page of all shelves, and the next cursor.
+pub async fn find_shelved_versions(
+    node: &Node,
+    path: &FilePath,
+    cursor: Option<String>,
+) -> Result<(Vec<Version>, Option<String>)> {
+    let prefix = PathPrefix::create_shelf_prefix(None);
+    let (records, next_cursor) = list_records(node, prefix, cursor, true).await?;
+    let shelves = stream::iter(records).map(|heads| resolve_shelf(node, heads));
+    let shelves: Vec<_> = shelves.buffered(LOOKUP_CONCURRENCY).try_collect().await?;
+    let versions =
+        shelves.into_iter().map(|shelf| shelf.first).filter(|Version { entry, .. }| {
+            entry.content.is_some() && entry.get_target().0.get_folded() == path.get_folded()
+        });
+    Ok((versions.collect(), next_cursor))
+}
+
 /// No index has the targets, so this reads the entries of all shelves.
 pub async fn list_shelved_versions(call: &mut Call) -> HandlerResult {
     let query: ShelvedVersionsQuery = call.parse_query()?;
     reserve_page(call, Some(PAGE_ENTRY_COUNT_MAX))?;
     let (node, path) = (&call.service.node, FilePath::parse(&query.path)?);
-    let (prefix, cursor) =
-        (PathPrefix::create_shelf_prefix(None), call.open_cursor(query.cursor.as_deref())?);
-    let (records, next_cursor) = list_records(node, prefix, cursor, true).await?;
-    let entries = stream::iter(records).map(|heads| resolve_shelf(node, heads));
-    let entries: Vec<_> = entries.buffered(LOOKUP_CONCURRENCY).try_collect().await?;
-    let entries =
-        entries.into_iter().map(|shelf| shelf.first).filter(|Version { entry, .. }| {
-            entry.content.is_some() && entry.get_target().0.get_folded() == path.get_folded()
-        });
+    let cursor = call.open_cursor(query.cursor.as_deref())?;
+    let (versions, next_cursor) = find_shelved_versions(node, &path, cursor).await?;
     let viewer = Viewer::create_unrestricted(&call.service);
-    let mut versions = Vec::from_iter(entries.map(|version| viewer.describe_version(version)));
+    let mut versions =
+        Vec::from_iter(versions.into_iter().map(|version| viewer.describe_version(version)));
     name_shelves(node, versions.iter_mut().collect()).await?;
     let next_cursor = next_cursor.map(|cursor| call.seal_cursor(&cursor));
     reply_json(&ShelvedVersionsReply { versions, next_cursor })
