@@ -18,6 +18,10 @@ impl Prefix {
         normalize_prefix(text).map(Self)
     }
 
+    pub fn get_folded_depot(&self) -> String {
+        fold_path(self.as_str().split('/').next().unwrap_or_default())
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

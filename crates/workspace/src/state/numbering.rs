@@ -74,7 +74,11 @@ impl State {
         numbering.unnumbered.push(change);
         numbering.number.has_later_changes = true;
         update.put_setting(setting::NUMBERING, &numbering);
-        Ok(())
+        self.change_setting(update, setting::FORMER_CHANGES, |changes| {
+            changes
+                .values_mut()
+                .for_each(|ids| predecessors.iter().for_each(|id| _ = ids.remove(id)))
+        })
     }
 
     /// Records that the log no longer has the position that the last sync saw.

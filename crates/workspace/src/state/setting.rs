@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use deltastore_client::Result;
-use deltastore_model::{Content, VersionId};
+use deltastore_model::{ChangeId, Content, VersionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,10 @@ impl<T> Setting<T> {
 pub const PREFIX: Setting<String> = Setting::new("\0prefix");
 /// The prefixes before the last switches, the latest first.
 pub const FORMER_PREFIXES: Setting<Vec<String>> = Setting::new("\0former_prefixes");
+/// By folded depot, the changes of `Numbering::unnumbered` in the branches that `switch` has left. The next
+/// save in that depot follows them.
+pub const FORMER_CHANGES: Setting<BTreeMap<String, BTreeSet<ChangeId>>> =
+    Setting::new("\0former_changes");
 /// Where the workspace was when it was last opened.
 pub const ROOT: Setting<String> = Setting::new("\0root");
 /// A random value that is replaced whenever `ROOT` is. Only a copy of the workspace shares it.

@@ -147,6 +147,9 @@ impl State {
         former.insert(0, old.as_str().into());
         former.truncate(FORMER_PREFIX_COUNT_MAX);
         update.put_setting(setting::FORMER_PREFIXES, &former);
+        let mut changes = self.get_or_default(setting::FORMER_CHANGES)?;
+        changes.entry(old.get_folded_depot()).or_default().extend(self.get_numbering()?.unnumbered);
+        update.put_setting(setting::FORMER_CHANGES, &changes);
         update.put_setting(setting::PREFIX, &new.as_str().into());
         update.put_setting(setting::LOCKS, &Default::default());
         update.put_setting(setting::SENTINELS, &Vec::from_iter(sentinel));

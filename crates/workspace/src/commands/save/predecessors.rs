@@ -10,7 +10,7 @@ use deltastore_model::{ChangeId, ErrorCode};
 
 use crate::remote::depot::Depot;
 use crate::remote::limit_wait;
-use crate::state::State;
+use crate::state::{State, setting};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -21,7 +21,12 @@ pub fn split_predecessors(ids: &[ChangeId]) -> (&[ChangeId], &[ChangeId]) {
 
 /// Returns the changes that the next save follows. Those that it does not name have numbers.
 pub async fn select_predecessors(state: &State, depot: &Depot<'_>) -> Result<Vec<ChangeId>> {
-    let (prefix, unnumbered) = (depot.prefix.as_str().into(), state.get_numbering()?.unnumbered);
+    let (prefix, mut unnumbered) =
+        (depot.prefix.as_str().into(), state.get_numbering()?.unnumbered);
+    let mut former = state.get_or_default(setting::FORMER_CHANGES)?;
+    let mut former = former.remove(&depot.prefix.get_folded_depot()).unwrap_or_default();
+    unnumbered.iter().for_each(|id| _ = former.remove(id));
+    unnumbered.splice(..0, former);
     let (mut poll, mut ids) =
         (PollRequest { prefix, unnumbered, ..Default::default() }, Vec::new());
     let wait_for_numbers = async {
