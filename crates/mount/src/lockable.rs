@@ -37,8 +37,10 @@ async fn fetch_heads(client: &Client, tree: &Tree, directory: &str) -> Result<Ve
 }
 
 /// Returns the content of the newest of `heads`. A file that a workspace cannot use has no patterns.
-async fn read_patterns(client: &Client, heads: &[Version]) -> Result<Vec<u8>> {
-    let newest = heads.iter().max_by_key(|head| (!head.deleted, head.time));
+/// The time decides if `is_current`, and otherwise the order of the tree.
+async fn read_patterns(client: &Client, heads: &[Version], is_current: bool) -> Result<Vec<u8>> {
+    let contents = heads.iter().filter(|head| !head.deleted);
+    let newest = contents.max_by_key(|head| is_current.then_some((head.time, head.id)));
     let version = newest.and_then(VersionReference::from_version);
     let Some(version) = version.filter(|v| v.content.size <= PATTERN_FILE_BYTES_MAX) else {
         return Ok(Vec::new());
@@ -67,7 +69,8 @@ impl LockableFiles {
                         .unwrap_or_default()
                 }
             };
-            Result::Ok((fold_path(&directory), read_patterns(client, &heads).await?))
+            let is_current = number.is_none() || tree.feed_cursor.is_some();
+            Result::Ok((fold_path(&directory), read_patterns(client, &heads, is_current).await?))
         };
         let directories = list_ancestors(prefix).skip(1).map(String::from);
         let fetches = try_join_all(Vec::from_iter(directories.map(fetch_file)));
@@ -104,7 +107,7 @@ impl LockableFiles {
                         0 => own_file.map(|file| file.heads.clone()).unwrap_or_default(),
                         _ => fetch_heads(client, tree, ancestor).await?,
                     };
-                    let content = read_patterns(client, &heads).await?;
+                    let content = read_patterns(client, &heads, tree.feed_cursor.is_some()).await?;
                     self.examined.lock().insert(prefix.clone(), content.clone());
                     content
                 }

@@ -24,7 +24,8 @@ enum Revision {
 async fn find_id_at(call: &Call, path: &FilePath, number: u64) -> Result<Option<VersionId>> {
     let files = read_files(&call.service, std::slice::from_ref(path), number).await?;
     let heads = files.iter().flat_map(|file| &file.heads);
-    Ok(heads.max_by_key(|head| (!head.deleted, head.time)).map(|head| head.id))
+    // The heads of a tree are in order of their numbers.
+    Ok(heads.rev().find(|head| !head.deleted).map(|head| head.id))
 }
 
 /// Returns the newest head of `path`, preferably one with a content.
@@ -41,7 +42,7 @@ async fn find_version(
                 heads => heads?,
             };
             let heads = heads.into_iter().map(VersionDocument::from);
-            heads.max_by_key(|head| (!head.deleted, head.time)).map(|head| head.id)
+            heads.max_by_key(|head| (!head.deleted, head.time, head.id)).map(|head| head.id)
         }
         Revision::Number(number) => find_id_at(call, path, *number).await?,
         Revision::Tag(tag) => {

@@ -135,7 +135,8 @@ impl<'a> Depot<'a> {
     }
 
     /// Returns the newest head of each readable file of `list_inherited_paths`. `polled_heads` is the
-    /// reply to a poll of those paths, and a content that `known` has is not read again.
+    /// reply to a poll of those paths or their heads in a tree, the newest last. A content that `known` has
+    /// is not read again.
     pub(crate) async fn fetch_inherited_files(
         &self,
         included: &Selection,
@@ -177,10 +178,12 @@ impl<'a> Depot<'a> {
                 Some(Some(heads)) => heads.clone(),
                 _ => {
                     let heads = self.cluster.get_heads(&FilePath::parse(path)?).await;
-                    ignore_error(heads, ErrorCode::Forbidden)?.unwrap_or_default()
+                    let mut heads = ignore_error(heads, ErrorCode::Forbidden)?.unwrap_or_default();
+                    heads.sort_by_key(|head| (head.time, head.id));
+                    heads
                 }
             };
-            let newest = heads.iter().max_by_key(|head| (!head.deleted, head.time));
+            let newest = heads.iter().rfind(|head| !head.deleted);
             let version = newest.and_then(VersionReference::from_version);
             let Some(version) =
                 version.filter(|version| version.content.size <= PATTERN_FILE_BYTES_MAX)
