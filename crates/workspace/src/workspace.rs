@@ -178,6 +178,12 @@ impl Workspace {
         check_command(&workspace, Command::Inspect).map(|()| workspace)
     }
 
+    /// Returns a snapshot with the state that is committed now.
+    pub(crate) fn open_snapshot(&self) -> Result<Self> {
+        let workspace = Self::open_root(self.get_root(), None)?;
+        check_command(&workspace, Command::Inspect).map(|()| workspace)
+    }
+
     fn open_root(root: &Path, lock: Option<File>) -> Result<Self> {
         let state = State::open(open_state_file(root), lock.is_none())?;
         let workspace = Self::load(Arc::new(Disk::open(root)?), state)?;

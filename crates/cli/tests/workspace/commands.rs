@@ -3,6 +3,9 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use deltastore_workspace::commands::get_status;
+use deltastore_workspace::{Selection, Workspace};
+
 use crate::common::proxy::{Proxy, Verdict};
 use crate::user::{User, create_content, list_fields, start_pair};
 
@@ -199,4 +202,21 @@ fn only_reading_commands_work_while_another_runs() {
     assert!(
         text.contains("Waiting for another command") && text.contains("another command is running")
     );
+}
+
+#[test]
+fn status_beside_a_sync_lists_only_the_edited_files() {
+    let (_cluster, ann, _) = start_pair(&[("synced", "1"), ("removed", "1"), ("edited", "1")]);
+    ann.run_json(&["rm", "removed"], 0);
+    ann.write_file("added", "2");
+    ann.write_file("synced", "2");
+    ann.run_json(&["save", "-m", "second"], 0);
+    ann.run_json(&["sync", "--change", "1"], 0);
+    ann.write_file("edited", "edit");
+    let running = Workspace::open(&ann.root).unwrap();
+    let mut snapshot = Workspace::open_for_reading(&ann.root).unwrap();
+    drop(running);
+    ann.run_json(&["sync"], 0);
+    let files = get_status(&mut snapshot, &Selection::select_all()).unwrap().files;
+    assert_eq!(Vec::from_iter(files.iter().map(|file| &file.path)), ["edited"]);
 }

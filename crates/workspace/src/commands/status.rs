@@ -65,6 +65,23 @@ pub fn list_ignored_paths(workspace: &Workspace, selection: &Selection) -> Resul
 }
 
 pub fn collect_status(workspace: &mut Workspace, selection: &Selection) -> Result<StatusReport> {
+    let mut report = compare_files(workspace, selection)?;
+    // A running command may have written files since the snapshot. It records each write beforehand.
+    while workspace.is_snapshot && !report.files.is_empty() {
+        let listed = report.files.iter().map(|file| fold_path(&file.path)).collect();
+        let confirmed = compare_files(&mut workspace.open_snapshot()?, &listed)?.files;
+        let keys = HashSet::<_>::from_iter(confirmed.iter().map(|file| fold_path(&file.path)));
+        let file_count = report.files.len();
+        report.files.retain(|file| keys.contains(&fold_path(&file.path)));
+        report.excluded.retain(|path| keys.contains(&fold_path(path)));
+        if report.files.len() == file_count {
+            break;
+        }
+    }
+    Ok(report)
+}
+
+fn compare_files(workspace: &mut Workspace, selection: &Selection) -> Result<StatusReport> {
     let scan = scan_files(workspace, selection)?;
     let files = &*workspace.files;
     let locals = map_candidates(&scan.candidates, |candidate| inspect_if_needed(files, candidate));
