@@ -76,6 +76,7 @@ FIXED_BUGS = [
     "stale_edit_passes_after_undo_of_rename",
     "stale_edit_passes_after_undo_of_rename --move",
     "artist/status_beside_sync_reports_false_edits",
+    "branches/merge_into_tag_branch_restores_deleted_file",
     "branches/save_after_switch_is_numbered_before_earlier_save",
     "leads/newest_pattern_file_differs_by_prefix",
     "farms/deep_directory_crashes_mount",
@@ -108,7 +109,6 @@ OPEN_BUGS = [
     "reports/imported_branch_cannot_be_merged",
     "storage/failing_fsync_stops_reads",
     "storage/cut_off_node_fails_locks_of_healthy_site",
-    "branches/merge_into_tag_branch_restores_deleted_file",
 ]
 # Their set-up must win a race. One that has lost it has shown nothing, and is repeated.
 RACING_SETUPS = [

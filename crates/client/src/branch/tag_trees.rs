@@ -1,8 +1,7 @@
 //! The numbers at which the files of a tag were current.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use deltastore_model::api::FileDifference;
 use deltastore_model::{FilePath, FileRevision, Snapshot, fold_path};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -64,8 +63,17 @@ impl Client {
         files.retain(|file| {
             tag.position.number > 0 || file.from.iter().chain(&file.to).any(|head| !head.deleted)
         });
-        let locate_file = |FileDifference { path, to, .. }| self.locate_tagged_file(tag, path, to);
-        stream::iter(files).map(locate_file).buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
+        // A file that the tag removes may have been added after `number`.
+        let removed = tag.overrides.values().filter(|file| file.heads.is_empty());
+        let removed = removed.map(|file| (file.path.clone(), Vec::new()));
+        let files = removed.chain(files.into_iter().map(|file| (file.path, file.to)));
+        let files = BTreeMap::from_iter(files.map(|file| (file.0.get_folded().to_owned(), file)));
+        let locate_file = |(path, heads)| self.locate_tagged_file(tag, path, heads);
+        stream::iter(files.into_values())
+            .map(locate_file)
+            .buffered(CONCURRENT_REQUEST_COUNT)
+            .try_collect()
+            .await
     }
 
     /// Returns the part under `directory` of the tag `name`, which starts from the tree at `number`.

@@ -1,5 +1,7 @@
 //! What a tag of a workspace consists of.
 
+use std::collections::HashSet;
+
 use deltastore_client::{Error, Result};
 use deltastore_model::api::{TagRequest, VersionReference};
 
@@ -64,26 +66,38 @@ async fn subtract_tree(
     }
     let (mut heads, visible) = (target.heads, scope.get_visible());
     heads.retain(|key, _| visible.contains(key));
+    let mut unlisted_keys = HashSet::new();
     for record in state.iterate_records("") {
         // The tag must name one of several equal heads.
         let record = record?;
-        if !visible.contains(record.get_key()) || record.has_equal_heads()? {
-            heads.entry(record.get_key().into()).or_default();
+        if (!visible.contains(record.get_key()) || record.has_equal_heads()?)
+            && !heads.contains_key(record.get_key())
+        {
+            unlisted_keys.insert(record.get_key().to_owned());
         }
     }
+    heads.extend(unlisted_keys.iter().map(|key| (key.clone(), Vec::new())));
+    let number = target.position.map(|position| position.number);
     let (mut entries, mut removed) = (Vec::new(), Vec::new());
     for (key, heads) in heads {
         let file = state.find_file(&key, "")?;
+        // A deletion that the tree lacks tells a merge that the file did not come after the tag.
+        let is_later = |base| {
+            number.is_some()
+                && !unlisted_keys.contains(&key)
+                && heads.iter().all(|head| head.base != base)
+        };
         match (prefix.create_reference(&file.path, file.base)?, &heads[..]) {
             (Some(version), [head]) if head.base.id == version.id => {}
             (Some(version), _) => {
                 entries.push(VersionReference { path: version.path.to_string(), id: version.id })
             }
-            (None, _) if has_content(&heads) => removed.push(prefix.join_key(&key)),
+            (None, _) if has_content(&heads) || file.base.is_some_and(is_later) => {
+                removed.push(prefix.join_key(&key))
+            }
             (None, _) => {}
         }
     }
-    let number = target.position.map(|position| position.number);
     Ok(TagRequest { number, entries: Some(entries), removed, ..request })
 }
 
