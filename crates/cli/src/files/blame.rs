@@ -1,7 +1,10 @@
 //! `deltastore blame`: the version that introduced each line of a text.
 
+mod merges;
+
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
+use std::rc::Rc;
 
 use deltastore_client::{Client, Version, VersionReference, list_predecessors};
 use deltastore_model::{ChangeId, FilePath, VersionId};
@@ -9,6 +12,7 @@ use deltastore_workspace::{diff_lines, split_lines};
 use jiff::Timestamp;
 use serde::Serialize;
 
+use self::merges::MergeFinder;
 use super::get::VersionArguments;
 use super::query::find_numbers;
 use crate::context::Context;
@@ -57,36 +61,67 @@ async fn read_text(client: &Client, version: &Version) -> anyhow::Result<Option<
     }
 }
 
-/// Returns for each line of `text`, which is that of `start`, the version of `history` that introduced
-/// it. Children precede their parents in `history`.
-async fn attribute_lines<'a>(
+/// The lines that are still to be attributed, by version.
+type Pending = HashMap<VersionId, PendingLines>;
+
+/// Moves those of `lines` that `earlier` has too into `pending`.
+async fn pass_lines(
     client: &Client,
-    history: &'a [Version],
-    start: &'a Version,
-    text: &[u8],
-) -> anyhow::Result<Vec<&'a Version>> {
-    let versions = HashMap::<VersionId, _>::from_iter(history.iter().map(|v| (v.id, v)));
-    let mut origins = vec![start; split_lines(text).count()];
-    let all_lines = (0..origins.len()).map(|index| (index, index)).collect();
-    let mut pending = HashMap::<_, PendingLines>::from([(start.id, (text.into(), all_lines))]);
-    for version in history {
-        let Some((text, mut lines)) = pending.remove(&version.id) else { continue };
-        for earlier in list_predecessors(version).iter().filter_map(|id| versions.get(id)) {
-            if lines.is_empty() {
-                break;
-            }
-            let Some(earlier_text) = read_text(client, earlier).await? else { continue };
-            let matches = match_lines(&earlier_text, &text);
-            let (_, earlier_lines) =
-                pending.entry(earlier.id).or_insert((earlier_text, Vec::new()));
-            lines.retain(|&(index, blamed_index)| {
-                earlier_lines.extend(matches[index].map(|index| (index, blamed_index)));
-                matches[index].is_none()
-            });
-        }
-        lines.into_iter().for_each(|(_, blamed_index)| origins[blamed_index] = version);
+    (text, lines): &mut PendingLines,
+    earlier: &Version,
+    pending: &mut Pending,
+) -> anyhow::Result<()> {
+    if !lines.is_empty()
+        && let Some(earlier_text) = read_text(client, earlier).await?
+    {
+        let matches = match_lines(&earlier_text, text);
+        let (_, earlier_lines) = pending.entry(earlier.id).or_insert((earlier_text, Vec::new()));
+        lines.retain(|&(index, blamed_index)| {
+            earlier_lines.extend(matches[index].map(|index| (index, blamed_index)));
+            matches[index].is_none()
+        });
     }
-    Ok(origins)
+    Ok(())
+}
+
+/// Returns for each line of `text`, which is that of `start`, the version that introduced it. Also returns
+/// the numbers of their changes.
+async fn attribute_lines(
+    client: &Client,
+    start: &Version,
+    text: &[u8],
+) -> anyhow::Result<(Vec<Rc<Version>>, HashMap<ChangeId, u64>)> {
+    let first_origin = Rc::new(start.clone());
+    let mut origins = vec![first_origin; split_lines(text).count()];
+    let all_lines = (0..origins.len()).map(|index| (index, index)).collect();
+    let mut pending = Pending::from([(start.id, (text.into(), all_lines))]);
+    let (mut starts, mut numbers) = (vec![start.clone()], HashMap::new());
+    let mut merges = MergeFinder::new(client);
+    // Each round follows the history of one branch.
+    while let Some(start) = starts.pop() {
+        if !pending.contains_key(&start.id) {
+            continue;
+        }
+        let history = client.get_history(&start.path, None).await?;
+        numbers.extend(find_numbers(client, &history).await);
+        let versions = HashMap::<VersionId, _>::from_iter(history.iter().map(|v| (v.id, v)));
+        // Children precede their parents.
+        for version in &history {
+            let Some(mut lines) = pending.remove(&version.id) else { continue };
+            for earlier in list_predecessors(version).iter().filter_map(|id| versions.get(id)) {
+                pass_lines(client, &mut lines, earlier, &mut pending).await?;
+            }
+            if !lines.1.is_empty()
+                && let Some(source) = merges.find_source(version, &history, &numbers).await?
+            {
+                pass_lines(client, &mut lines, &source, &mut pending).await?;
+                starts.push(source);
+            }
+            let origin = Rc::new(version.clone());
+            lines.1.into_iter().for_each(|(_, index)| origins[index] = origin.clone());
+        }
+    }
+    Ok((origins, numbers))
 }
 
 pub async fn print_blame(
@@ -99,15 +134,12 @@ pub async fn print_blame(
     let Some(text) = read_text(&client, &start).await? else {
         anyhow::bail!("version={} of path={path:?} is deleted, purged or not text", start.id);
     };
-    let history = client.get_history(&start.path, None).await?;
-    let origins = attribute_lines(&client, &history, &start, &text).await?;
-    let numbers = find_numbers(&client, &history).await;
-    let lines =
-        Vec::from_iter(origins.into_iter().zip(split_lines(&text)).map(|(version, line)| {
-            let Version { id, change, path, author, time, .. } = version;
-            let (number, text) = (numbers.get(change), String::from_utf8_lossy(line));
-            BlamedLine { id, change, number, path, author, time, text }
-        }));
+    let (origins, numbers) = attribute_lines(&client, &start, &text).await?;
+    let lines = Vec::from_iter(origins.iter().zip(split_lines(&text)).map(|(version, line)| {
+        let Version { id, change, path, author, time, .. } = &**version;
+        let (number, text) = (numbers.get(change), String::from_utf8_lossy(line));
+        BlamedLine { id, change, number, path, author, time, text }
+    }));
     context.print(&BTreeMap::from([("lines", &lines)]), |text| {
         for run in lines.chunk_by(|left, right| left.id == right.id) {
             let BlamedLine { change, number, author, time, .. } = &run[0];

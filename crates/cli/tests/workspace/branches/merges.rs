@@ -266,6 +266,50 @@ fn blame_show_and_get_follow_a_file_through_a_branch_and_a_rename() {
 }
 
 #[test]
+fn blame_follows_the_lines_of_a_merge_into_its_source() {
+    let (_cluster, main, dash) = start_branches();
+    dash.save_file("text", TEXT.replace('5', "five"), 0);
+    main.run_json(&["mv", "text", "moved"], 0);
+    main.save_file("moved", TEXT.replace('1', "one"), 0);
+    main.run_json(&["merge", "game/dash"], 0);
+    main.write_file("moved", main.read_text("moved").replace('3', "three"));
+    save_all(&main, 0);
+    dash.save_file("text", TEXT.replace('5', "five") + "last\n", 0);
+    dash.run_json(&["merge", "game/main"], 0);
+    save_all(&dash, 0);
+    dash.run_json(&["changes"], 0);
+    let list_numbers = |user: &User, path| {
+        let lines = user.run_json(&["blame", path], 0)["lines"].take();
+        Vec::from_iter(lines.as_array().unwrap().iter().map(|l| l["number"].as_u64().unwrap()))
+    };
+    assert_eq!(list_numbers(&main, "game/main/moved"), [4, 1, 5, 1, 3]);
+    assert_eq!(list_numbers(&dash, "game/dash/moved"), [4, 1, 5, 1, 3, 6]);
+    let restricted = main.use_token(&main.create_token(&["--read=game/main"]));
+    assert_eq!(list_numbers(&restricted, "game/main/moved"), [4, 1, 5, 1, 5]);
+}
+
+#[test]
+fn a_file_that_a_tagged_workspace_added_and_deleted_stays_deleted() {
+    let (cluster, main, _) = start_branches();
+    main.run_json(&["sync"], 0);
+    main.save_file("temporary", "temporary", 0);
+    main.run_json(&["mv", "text", "first"], 0);
+    main.run_json(&["save", "-m", "Rename"], 0);
+    main.run_json(&["branch", "create", "game/main", "game/feature"], 0);
+    main.run_json(&["mv", "first", "second"], 0);
+    main.run_json(&["save", "-m", "Rename"], 0);
+    main.run_json(&["rm", "temporary"], 0);
+    main.run_json(&["save", "-m", "Delete"], 0);
+    main.run_json(&["tag", "create", "game/1.0"], 0);
+    main.run_json(&["branch", "create", "game/main", "game/release", "--tag", "game/1.0"], 0);
+    clone_branch(&cluster, "game/feature").save_file("first", TEXT.replace('2', "two"), 0);
+    let release = clone_branch(&cluster, "game/release");
+    release.run_json(&["merge", "game/feature"], 0);
+    main.write_file("second", TEXT.replace('2', "two"));
+    assert_eq!(release.take_snapshot(), main.take_snapshot());
+}
+
+#[test]
 fn a_merge_tool_decides_the_overlaps_of_a_merge() {
     let (_cluster, main, dash) = start_branches();
     for (user, name) in [(&main, "main"), (&dash, "dash")] {
