@@ -98,7 +98,6 @@ async def test_a_file_that_moved_into_a_merged_subdirectory_stays(tmp_path, is_r
         assert destination.read_files() == ENGINE_FILES | {"Engine/a": TEXT}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither base has the moved file")
 async def test_an_edit_follows_a_move_out_of_a_merged_subdirectory(tmp_path):
     async with open_dev() as cluster:
         client, edited = cluster.nodes[0].client, edit_line(TEXT, 3, b"edit")

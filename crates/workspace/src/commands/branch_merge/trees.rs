@@ -10,7 +10,7 @@ use deltastore_model::{BaseStep, ErrorCode, FileId, Snapshot, fold_path};
 
 use crate::commands::branch_merge::matching::{Triple, match_trees};
 use crate::commands::branch_merge::trees::subdirectories::{
-    join_moved_files, replace_subdirectory,
+    add_outer_bases, join_moved_files, replace_subdirectory,
 };
 use crate::commands::merge::read_saved_text;
 use crate::paths::list_directories;
@@ -302,11 +302,15 @@ pub async fn load_differences(
     let trees = load_trees(depot, source, keys, !graph.has_copies()).await?;
     let [ours, theirs] = [destination, source].map(|side| trees.get_tree((side, "")));
     let mut base = PartialTree { files: Vec::new(), tree: None };
+    let mut replaced = Vec::new();
     for (subdirectory, steps) in &plan {
         let files = trees.build_base(graph, subdirectory, steps).await?;
-        replace_subdirectory(&mut base.files, subdirectory, files, [&theirs.files, &ours.files]);
+        let sides = [&theirs.files[..], &ours.files];
+        let outer_files = replace_subdirectory(&mut base.files, subdirectory, files, sides);
+        replaced.push((subdirectory, outer_files));
     }
     let mut files = match_trees(depot, &trees.roots, [base, ours, theirs]).await?;
+    add_outer_bases(&trees.roots, &replaced, &mut files).await?;
     join_moved_files(&trees.roots, &Vec::from_iter(plan.keys()), &mut files).await?;
     let get_entry = |file: &Option<SavedFile>| file.as_ref().map(SavedFile::to_entry);
     files.retain(|[base, _, theirs]| get_entry(base) != get_entry(theirs));

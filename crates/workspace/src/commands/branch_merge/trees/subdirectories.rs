@@ -13,12 +13,13 @@ use crate::remote::map_concurrently;
 
 /// Replaces the part of `base` in the folded `subdirectory` with `files`. A merge into a subdirectory
 /// cannot rename it, so it keeps its spelling in `base`, or else that of the first of `sides` that has it.
+/// Returns the replaced files.
 pub fn replace_subdirectory(
     base: &mut Vec<SavedFile>,
     subdirectory: &str,
     mut files: Vec<SavedFile>,
     sides: [&[SavedFile]; 2],
-) {
+) -> Vec<SavedFile> {
     let is_inside = |file: &SavedFile| file.get_key().starts_with(subdirectory);
     let segment_count = subdirectory.matches('/').count();
     let get_prefix_length = |file: &SavedFile| -> usize {
@@ -35,8 +36,36 @@ pub fn replace_subdirectory(
             file.path = TreePath::new([prefix, relative_path].concat());
         }
     }
-    base.retain(|file| !is_inside(file));
+    let replaced = base.extract_if(.., |file| is_inside(file)).collect();
     base.extend(files);
+    replaced
+}
+
+/// Gives a base to each of `triples` that both sides seem to have added, because one has moved it out of a
+/// subdirectory, whose base lacks it since. `replaced` has each subdirectory with the result of
+/// `replace_subdirectory`.
+pub async fn add_outer_bases(
+    roots: &FileRoots<'_>,
+    replaced: &[(&String, Vec<SavedFile>)],
+    triples: &mut [Triple],
+) -> Result<()> {
+    for (subdirectory, files) in replaced {
+        let by_key = HashMap::<_, _>::from_iter(files.iter().map(|file| (file.get_key(), file)));
+        for triple in &mut *triples {
+            let [None, Some(ours), Some(theirs)] = &*triple else { continue };
+            let mut sides = [ours, theirs];
+            sides.sort_by_key(|file| file.get_key().starts_with(*subdirectory));
+            let [moved, kept] = sides;
+            if !moved.get_key().starts_with(*subdirectory)
+                && let Some(&base) = by_key.get(kept.get_key())
+                && let Some(root) = roots.find_saved_root(base).await?
+                && roots.find_saved_root(kept).await? == Some(root)
+            {
+                triple[0] = Some(base.clone());
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Joins the two `triples` of a file of which each side seems to have deleted one path: after a move into
