@@ -27,3 +27,23 @@ async def test_the_tool_decides_overlaps_beside_a_conflict_of_paths(tmp_path, is
         await main.run_command("resolve", path, "--tool", 'cp "$REMOTE" "$MERGED"')
         await main.run_command("save", "-m", "Merge")
         assert main.read_files()[path] == edit_line(TEXT, 2, b"theirs")
+
+
+@pytest.mark.parametrize("path", ["b", "A", "directory/a"])
+@pytest.mark.parametrize("options", [("--tool", 'cp "$REMOTE" "$MERGED"'), ("--take", "theirs")])
+async def test_a_conflict_follows_the_move_of_its_file(tmp_path, path, options):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        main = await clone_workspace(admin, tmp_path / "main", prefix="game/main")
+        await main.save_files({"a": TEXT})
+        await main.run_command("branch", "create", "game/main", "game/dev")
+        dev = await clone_workspace(admin, tmp_path / "dev", prefix="game/dev")
+        await dev.save_files({"a": edit_line(TEXT, 2, b"theirs")})
+        await main.save_files({"a": edit_line(TEXT, 2, b"ours")})
+        await main.run_command("merge", "game/dev", expected_status=3)
+        await main.run_command("mv", "a", path)
+        [conflict] = (await main.run_command("status"))["merge"]["conflicts"]
+        assert conflict["path"].lower() == path.lower()
+        await main.run_command("resolve", path, *options)
+        await main.run_command("save", "-m", "Merge")
+        assert main.read_files() == {path: edit_line(TEXT, 2, b"theirs")}

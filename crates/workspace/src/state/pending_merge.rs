@@ -1,6 +1,6 @@
 //! A merge of another branch that is in the working files, and that no save has recorded yet.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use deltastore_client::Result;
 use deltastore_model::api::MergeRequest;
@@ -62,6 +62,16 @@ impl State {
                     merged.is_reverted || merge.files.get(key).is_some_and(|file| file.is_reverted);
                 let path = target.path.clone();
                 moved.push((key.clone(), MergedPath { path, value: *value, is_reverted }));
+            }
+        }
+        let moves = writes.iter().filter(|write| matches!(write.source, WriteSource::Move));
+        let moves = moves.filter_map(|write| Some((&writes[write.renamed_from?].key, write)));
+        let moves = HashMap::<_, _>::from_iter(moves);
+        for conflict in &mut merge.conflicts {
+            if let Some(write) = conflict.our_key.as_ref().and_then(|key| moves.get(key)) {
+                conflict.our_key = Some(write.key.clone());
+                conflict.description.path = write.target.path.clone();
+                is_changed = true;
             }
         }
         for Write { key, target, value, source, .. } in writes {

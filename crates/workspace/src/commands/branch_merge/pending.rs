@@ -60,9 +60,11 @@ pub fn describe_pending_merge(workspace: &Workspace) -> Result<Option<MergeSumma
         |conflict: &OpenConflict| conflict.description.kind == MergeConflictKind::Overlap;
     let keys =
         merge.conflicts.iter().filter(|c| is_overlap(c)).filter_map(|c| c.our_key.as_deref());
-    let undecided =
-        HashSet::<_>::from_iter(list_undecided_paths(workspace, &observe_keys(workspace, keys)?)?);
-    merge.conflicts.retain(|c| !is_overlap(c) || undecided.contains(&c.description.path));
+    let undecided = list_undecided_paths(workspace, &observe_keys(workspace, keys)?)?;
+    let undecided = HashSet::<_>::from_iter(undecided.iter().map(|path| fold_path(path)));
+    merge
+        .conflicts
+        .retain(|c| !is_overlap(c) || undecided.contains(&fold_path(&c.description.path)));
     Ok(Some(summarize_merge(&merge)))
 }
 
