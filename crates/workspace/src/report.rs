@@ -78,6 +78,9 @@ pub struct Conflict {
     /// file may have reused `path`.
     #[serde(skip)]
     pub is_ambiguous_move: bool,
+    /// Whether the unsaved file derives from no version, so that `revert` keeps it.
+    #[serde(skip)]
+    pub is_new: bool,
     /// Whether the file is pinned, so that it cannot be saved or resolved here.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_pinned: bool,
@@ -102,6 +105,7 @@ impl Conflict {
             moved_to: None,
             new_paths: Vec::new(),
             is_ambiguous_move: false,
+            is_new: false,
             is_pinned: false,
         }
     }

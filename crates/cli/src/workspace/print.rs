@@ -403,9 +403,14 @@ report.suspected.iter().for_each(|file| self.write_heads(text, file, "stale", re
         self.write_differences(text, &report.differences);
         self.write_late_writes(text, &report.late_writes);
         self.write_conflicts(text, &report.conflicts);
-        let remedy = "Your unsaved work is kept. Run `deltastore save PATH -m TEXT` to save it, \
-                          or `deltastore revert PATH` to drop it.";
-        report.unsaved.iter().for_each(|file| self.write_heads(text, file, "unsaved", remedy));
+        for file in &report.unsaved {
+            let command = if file.is_new { "rm --force" } else { "revert" };
+            let remedy = format!(
+                "Your unsaved work is kept. Run `deltastore save PATH -m TEXT` to save it, or \
+                 `deltastore {command} PATH` to drop it."
+            );
+            self.write_heads(text, file, "unsaved", &remedy);
+        }
         let remedy = "It is left alone. Run `deltastore edit --close PATH` when you close it.";
         report.open.iter().for_each(|file| self.write_heads(text, file, "open", remedy));
     }

@@ -11,7 +11,7 @@ use crate::plan::{Plan, WorkingFile};
 use crate::report::{Conflict, Difference, DifferenceKind, Failure, SyncReport};
 use crate::selection::Selection;
 use crate::state::State;
-use crate::state::file::{FileState, FileValue, Head, HeadsByKey, is_conflict};
+use crate::state::file::{FileState, FileValue, Head, HeadsByKey, Relation, is_conflict};
 use crate::working_copy::{LocalFile, get_local_value};
 
 const OLD_VERSION_WARNING: &str = "some `unsaved` files equal earlier versions, and may only be outdated. \
@@ -273,7 +273,9 @@ impl SyncPlanner<'_> {
             Err(error) => self.report.failures.push(Failure::new(&file.path, error)),
             Ok(Action::KeepOpen) => self.report.open.push(describe_file()),
             Ok(Action::KeepUnsaved) => {
-                self.report.unsaved.push(describe_file());
+                let is_new = file.get_base_value().is_none()
+                    && (file.source.is_none() || file.has_relation(Relation::Copy));
+                self.report.unsaved.push(Conflict { is_new, ..describe_file() });
                 let (key, local) = (key.into(), local.ok().flatten());
                 let warnings = &mut self.report.locks.warnings;
                 if (WorkingFile { key, file: file.clone(), local }).is_ambiguous_old_version()
