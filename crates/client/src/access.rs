@@ -1,7 +1,9 @@
 //! Groups, access rules and submit policies.
 
+use deltastore_model::Policies;
 use deltastore_model::api::{
-    AccessEdit, AccessEditRequest, BranchMapping, RevocationReply, UnconfirmedNodes, header,
+    AccessEdit, AccessEditRequest, BranchMapping, PolicyListReply, PolicyQuery, RevocationReply,
+    UnconfirmedNodes, header,
 };
 use hyper::Method;
 use serde::Serialize;
@@ -28,6 +30,13 @@ impl Client {
         let reply: RevocationReply =
             self.send_edit("/v1/access", &AccessEditRequest { edits }).await?;
         Ok(reply.unconfirmed_nodes)
+    }
+
+    /// Returns the submit policies at, above and below `prefix`.
+    pub(crate) async fn fetch_policies(&self, prefix: &str) -> Result<Policies> {
+        let query = PolicyQuery { prefix: prefix.into() };
+        let reply: PolicyListReply = self.query_depot("/v1/policies", prefix, &query).await?;
+        Ok(Policies::from_documents(reply.policies)?)
     }
 
     /// Makes denials map from the directory `source` to `destination`, which is about to get its copies.

@@ -22,6 +22,7 @@ mod path_graph;
 mod path_range;
 mod path_rights;
 mod path_set;
+mod policies;
 mod shelf;
 mod snapshot;
 #[cfg(test)]
@@ -65,6 +66,7 @@ pub use path_graph::{NodeIndex, PathGraph, PathGraphBuilder};
 pub use path_range::PathRange;
 pub use path_rights::PathRights;
 pub use path_set::{PathRun, PathSet};
+pub use policies::Policies;
 pub use shelf::{ShelfName, ShelfTarget};
 pub use snapshot::{BaseStep, FileRevision, Snapshot};
 pub use tree_page::{

@@ -2,7 +2,6 @@
 
 mod access_log;
 mod evaluation;
-mod policies;
 mod records;
 mod revocations;
 mod rights;

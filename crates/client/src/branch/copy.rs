@@ -54,6 +54,13 @@ impl CopiedBranch<'_> {
         format_branch_message(&self.source, &self.destination, revision)
     }
 
+    /// Returns the message of the changes, which starts with the user's.
+    fn format_full_message(&self, revision: &Revision) -> String {
+        let text =
+            self.options.message.as_ref().map_or(String::new(), |text| format!("{text}\n\n"));
+        text + &self.format_message(revision)
+    }
+
     fn compute_operation_id(&self, revision: &Revision) -> String {
         let message = fold_path(&self.format_message(revision));
         format!("{:.32}", ContentHash::compute(message.as_bytes()).to_string())
@@ -173,7 +180,8 @@ impl CopiedBranch<'_> {
         Ok(files)
     }
 
-    async fn plan_entries(&self, revision: &Revision) -> Result<Plan> {
+    /// With `checks_policies`, it fails if a submit policy would refuse any change of the branch.
+    async fn plan_entries(&self, revision: &Revision, checks_policies: bool) -> Result<Plan> {
         let plan_entry = |TagEntry { path, id, mut attributes, .. }| {
             attributes
                 .retain(|name, _| name != BRANCH_ORIGIN_ATTRIBUTE && !is_operation_attribute(name));
@@ -187,11 +195,18 @@ impl CopiedBranch<'_> {
         };
         let mut files = self.list_source_files(revision).await?;
         let purged_paths = files.extract_if(.., |file| file.purged).map(|file| file.path).collect();
+        let sizes = Vec::from_iter(files.iter().map(|file| file.size));
         let mut entries = files.into_iter().map(plan_entry).collect::<Result<Vec<_>>>()?;
         let Some(first) = entries.first_mut() else {
             return refuse_request(format!("source={:?} has no file at {revision}", self.source));
         };
         first.attributes.insert(BRANCH_ORIGIN_ATTRIBUTE.into(), self.format_origin(revision));
+        if checks_policies {
+            let policies = self.client.fetch_policies(&self.destination).await?;
+            let paths = entries.iter().map(|entry| &entry.path);
+            policies.check_message(&self.format_full_message(revision), paths.clone())?;
+            paths.zip(sizes).try_for_each(|(path, size)| policies.check_content(path, size))?;
+        }
         Ok((entries, purged_paths))
     }
 
@@ -202,11 +217,9 @@ impl CopiedBranch<'_> {
         entries: Vec<SaveEntry>,
         is_last: bool,
     ) -> Result<usize> {
-        let (mut message, entry_count) = (self.format_message(revision), entries.len());
-        let idempotency_key = ContentHash::compute(message.as_bytes()).to_string();
-        if let Some(text) = &self.options.message {
-            message = format!("{text}\n\n{message}");
-        }
+        let (message, entry_count) = (self.format_full_message(revision), entries.len());
+        let idempotency_key =
+            ContentHash::compute(self.format_message(revision).as_bytes()).to_string();
         let id = self.compute_operation_id(revision);
         let is_first = entries[0].attributes.contains_key(BRANCH_ORIGIN_ATTRIBUTE);
         let mut request =
@@ -291,12 +304,12 @@ impl CopiedBranch<'_> {
             None => self.check_nesting().await?,
         }
         // A run that is refused must leave no claim, so the checks come first.
-        let (mut entries, mut purged_paths) = self.plan_entries(revision).await?;
+        let (mut entries, mut purged_paths) = self.plan_entries(revision, true).await?;
         self.client.check_unlocked(&self.destination, entries.iter().map(|e| &e.path)).await?;
         self.client.register_branch(&self.source, &self.destination).await?;
         let claimed = self.claim_destination(revision, is_fixed).await?;
         if claimed != *revision {
-            (entries, purged_paths) = self.plan_entries(&claimed).await?;
+            (entries, purged_paths) = self.plan_entries(&claimed, true).await?;
             *revision = claimed;
         }
         let first_entries = entries.iter().take(FIRST_CHANGE_ENTRY_COUNT).cloned().collect();
@@ -323,7 +336,7 @@ impl CopiedBranch<'_> {
         };
         let (first_count, plan) = match origin {
             None => self.begin_branch(&mut revision, fixed_revision.is_some()).await?,
-            Some(origin) if origin == revision => (0, self.plan_entries(&revision).await?),
+            Some(origin) if origin == revision => (0, self.plan_entries(&revision, false).await?),
             Some(_) => return self.refuse_destination(),
         };
         let mut forked_paths = Vec::new();

@@ -76,7 +76,9 @@ impl AccessState {
                 }
             }
         }
-        rule_set.policies.compile_patterns();
+        for (prefix, error) in rule_set.policies.compile_patterns() {
+            tracing::error!(%error, prefix, "invalid policy");
+        }
         Self { rule_set, request_ids, mappings, principals: create_rule_cache() }
     }
 

@@ -7,10 +7,9 @@ use deltastore_model::api::{
     AccessEdit, AccessReply, AccessRule, BranchMapping, Effect, Right, RuleDocument, Subject,
     fold_rule_path,
 };
-use deltastore_model::{ErrorCode, FilePath, Result};
+use deltastore_model::{ErrorCode, FilePath, Policies, Result};
 
 use super::evaluation::RuleGraph;
-use super::policies::{Policies, check_submit_rules};
 use super::rights::{check_name, check_right};
 
 const RULE_COUNT_MAX: usize = 10_000;
@@ -107,7 +106,9 @@ impl RuleSet {
                 Ok(())
             }
             AccessEdit::SetPolicy { prefix, rules, .. } => {
-                check_rule_path(prefix).and_then(|()| check_submit_rules(rules))
+                check_rule_path(prefix)?;
+                Policies::check_patterns(rules)?;
+                rules.force_group.iter().try_for_each(|group| check_name("force_group", group))
             }
         }
     }

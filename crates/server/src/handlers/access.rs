@@ -54,7 +54,9 @@ pub async fn check_access(call: &mut Call) -> HandlerResult {
 pub async fn list_policies(call: &mut Call) -> HandlerResult {
     let PolicyQuery { prefix } = call.parse_query()?;
     check_rule_path(&prefix)?;
-    let policies = call.access.rule_set.policies.list_policies(&call.principal, &prefix);
+    let is_visible =
+        |path: &str| call.principal.identity.grant.admin || call.principal.can_read_any(path);
+    let policies = call.access.rule_set.policies.list_policies(&prefix, is_visible);
     reply_json(&PolicyListReply { policies })
 }
 

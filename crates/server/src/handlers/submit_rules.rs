@@ -179,7 +179,9 @@ pub async fn save_entries(
         Box::pin(check_denied_descendants(call, &entries)).await?;
     }
     let (node, policies) = (&call.service.node, &call.access.rule_set.policies);
-    let find_restriction = |path: &FilePath| policies.find_force_restriction(&call.principal, path);
+    let find_restriction = |path: &FilePath| {
+        policies.find_force_restriction(path, |group| call.principal.is_member(group))
+    };
     let outcome = if policies.is_empty() {
         node.save_if_accepted((header, merge), directives, entries, Some(lock_check), &|_| Ok(()))
             .await?

@@ -3,14 +3,10 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use deltastore_model::api::{
-    PolicyDocument, SubmitRuleName, SubmitRules, covers_path, fold_rule_path,
-};
-use deltastore_model::{Error, ErrorCode, FilePath, Result, normalize_text};
 use regex::{Regex, RegexBuilder};
 
-use super::Principal;
-use super::rights::check_name;
+use crate::api::{PolicyDocument, SubmitRuleName, SubmitRules, covers_path, fold_rule_path};
+use crate::{Error, ErrorCode, FilePath, Result, normalize_text};
 
 /// Bounds the memory and the time of a compiled pattern.
 const PATTERN_BYTES_MAX: usize = 2 << 20;
@@ -61,13 +57,21 @@ impl Policy {
     }
 }
 
-pub(super) fn check_submit_rules(rules: &SubmitRules) -> Result<()> {
-    Policy::new("", rules.clone())?;
-    rules.force_group.iter().try_for_each(|group| check_name("force_group", group))
-}
-
 impl Policies {
-    pub(super) fn set_rules(&mut self, prefix: &str, new: &SubmitRules, unset: &[SubmitRuleName]) {
+    /// Fails if a pattern of `rules` is invalid.
+    pub fn check_patterns(rules: &SubmitRules) -> Result<()> {
+        Policy::new("", rules.clone()).map(drop)
+    }
+
+    /// The inverse of `list_policies`.
+    pub fn from_documents(documents: Vec<PolicyDocument>) -> Result<Self> {
+        let compile = |PolicyDocument { prefix, rules }| {
+            Ok((fold_rule_path(&prefix), Policy::new(&prefix, rules)?))
+        };
+        documents.into_iter().map(compile).collect::<Result<_>>().map(Self)
+    }
+
+    pub fn set_rules(&mut self, prefix: &str, new: &SubmitRules, unset: &[SubmitRuleName]) {
         let key = fold_rule_path(prefix);
         let mut rules = self.0.get(&key).map(|policy| policy.rules.clone()).unwrap_or_default();
         for name in unset {
@@ -91,27 +95,32 @@ impl Policies {
         self.0.retain(|other, policy| *other != key || policy.rules != SubmitRules::default());
     }
 
-    /// Compiles the patterns, after the last `set_rules`.
-    pub(super) fn compile_patterns(&mut self) {
+    /// Compiles the patterns, after the last `set_rules`. Returns the prefixes of the invalid policies.
+    pub fn compile_patterns(&mut self) -> Vec<(String, Error)> {
+        let mut failures = Vec::new();
         for policy in self.0.values_mut() {
             match Policy::new(&policy.prefix, policy.rules.clone()) {
                 Ok(compiled) => *policy = compiled,
-                Err(error) => tracing::error!(%error, prefix = policy.prefix, "invalid policy"),
+                Err(error) => failures.push((policy.prefix.clone(), error)),
             }
         }
+        failures
     }
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    /// Returns the policies at, above and below `prefix` that govern a path that `principal` may read.
-    pub fn list_policies(&self, principal: &Principal, prefix: &str) -> Vec<PolicyDocument> {
+    /// Returns the policies at, above and below `prefix` that govern a folded path which `is_visible`.
+    pub fn list_policies(
+        &self,
+        prefix: &str,
+        is_visible: impl Fn(&str) -> bool,
+    ) -> Vec<PolicyDocument> {
         let prefix = fold_rule_path(prefix);
         let policies = self.0.iter().filter(|(key, _)| {
             let inner = if key.len() < prefix.len() { &prefix } else { key };
-            (covers_path(key, &prefix) || covers_path(&prefix, key))
-                && (principal.identity.grant.admin || principal.can_read_any(inner))
+            (covers_path(key, &prefix) || covers_path(&prefix, key)) && is_visible(inner)
         });
         let describe = |(_, Policy { prefix, rules, .. }): (_, &Policy)| PolicyDocument {
             prefix: prefix.clone(),
@@ -210,12 +219,17 @@ impl Policies {
         ))
     }
 
-    /// Returns the rule by which `principal` may not pass a lock on `path`, if there is one.
-    pub fn find_force_restriction(&self, principal: &Principal, path: &FilePath) -> Option<String> {
+    /// Returns the rule by which a user may not pass a lock on `path`, if there is one. `is_member` tells
+    /// whether the user is in a group.
+    pub fn find_force_restriction(
+        &self,
+        path: &FilePath,
+        is_member: impl Fn(&str) -> bool,
+    ) -> Option<String> {
         let (policy, group) = self.find_rule(path, |policy| policy.rules.force_group.as_ref())?;
         let describe =
             || format!("force_group={group:?} in the policy of prefix={:?}", policy.prefix);
-        (!principal.is_member(group)).then(describe)
+        (!is_member(group)).then(describe)
     }
 }
 
