@@ -79,7 +79,10 @@ impl Writer<'_> {
         let mut saved_changes = Vec::new();
         let (mut expected_times, mut latest_time) = (HashMap::new(), Timestamp::MIN);
         for step in &steps {
-            latest_time = latest_time.max(get_step_time(step));
+            let expected_time = latest_time.max(get_step_time(step));
+            if expected_time <= Timestamp::now() {
+                latest_time = expected_time;
+            }
             for (index, nodes) in step.changes.iter().enumerate().filter(|(_, n)| !n.is_empty()) {
                 let checkout = checkouts.next().await.expect("each change has a checkout");
                 let checkout = checkout.map_err(describe_git_error)?;
@@ -89,7 +92,7 @@ impl Writer<'_> {
                 let saved =
                     self.client.save_change_after(request, &previous, &Progress::default()).await?;
                 saved_changes.push(saved[0].version.change);
-                expected_times.insert(saved[0].version.change, latest_time);
+                expected_times.insert(saved[0].version.change, expected_time);
                 self.report.version_count += saved.len();
                 for (&node, saved) in nodes.iter().zip(&saved) {
                     history.nodes[node].stored = Some(StoredVersion::from_version(&saved.version));
