@@ -84,6 +84,7 @@ FIXED_BUGS = [
     "clients/import_of_future_commit_replaces_later_times",
     "leads/newest_pattern_file_differs_by_prefix",
     "reports/blame_credits_merged_lines_to_merger",
+    "reports/imported_branch_cannot_be_merged",
     "farms/deep_directory_crashes_mount",
     "farms/mount_errors_wait_for_each_other",
     "farms/proxy_read_waits_for_paused_node",
@@ -106,7 +107,6 @@ OPEN_BUGS = [
     "operator/damaged_restore_drops_later_branches",
     "operator/damaged_restore_uses_interrupted_run",
     "operator/replication_lag_restarts_from_zero",
-    "reports/imported_branch_cannot_be_merged",
     "storage/failing_fsync_stops_reads",
     "storage/cut_off_node_fails_locks_of_healthy_site",
 ]

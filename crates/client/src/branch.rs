@@ -4,6 +4,7 @@
 mod bases;
 mod copy;
 mod graph;
+mod imports;
 mod merge_graph;
 mod tag_trees;
 
