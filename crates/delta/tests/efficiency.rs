@@ -2,8 +2,10 @@
 
 mod common;
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use common::*;
-use deltastore_delta::{DeltaError, EncodeOptions, compute_hash};
+use deltastore_delta::{DeltaError, EncodeOptions, ReadAt, compute_hash, encode_delta};
 
 #[test]
 fn tiny_encodings_have_little_overhead() {
@@ -111,6 +113,32 @@ fn a_long_range_without_copies_is_aligned_if_it_was_edited() {
     let delta = create_delta(&base, &target);
     assert!(apply_delta(&delta, &base) == target);
     assert!(delta.len() < 4_000, "{}", delta.len());
+}
+
+#[test]
+fn scattered_copies_read_little_of_a_file() {
+    struct CountedFile(Vec<u8>, AtomicUsize);
+    impl ReadAt for CountedFile {
+        fn get_length(&self) -> u64 {
+            self.0.get_length()
+        }
+
+        fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> std::io::Result<()> {
+            self.1.fetch_add(buffer.len(), Ordering::Relaxed);
+            self.0.read_exact_at(buffer, offset)
+        }
+
+        fn has_cheap_reads(&self) -> bool {
+            true
+        }
+    }
+    let base = CountedFile(generate_data(&mut create_rng(11), DataKind::Random, 4 * MIB), 0.into());
+    let get_piece = |index: usize| &base.0[index * 1597 % 1024 * 4096..][..4096];
+    let (target, mut delta) = (Vec::from_iter((0..1024).map(get_piece)).concat(), Vec::new());
+    encode_delta(&base, &target, &EncodeOptions::default(), &mut delta).unwrap();
+    assert!(apply_delta(&delta, &base.0) == target && delta.len() < 20_000, "{}", delta.len());
+    let read_bytes = base.1.into_inner();
+    assert!(read_bytes < 20 * MIB, "read_bytes={read_bytes}");
 }
 
 #[test]

@@ -13,6 +13,9 @@ use std::ops::Range;
 pub(super) const LOADED_BYTES_MAX: u64 = 16 << 20;
 const SERIAL_BYTES_MAX: u64 = 2 << 20;
 const BLOCK_BYTES: u64 = 32 << 10;
+/// A source with cheap reads is read in blocks of this length, which doubles while the reads are sequential.
+/// Most candidates of a match need a few hundred bytes.
+const FIRST_BLOCK_BYTES: u64 = 2 << 10;
 const CACHED_BLOCK_COUNT: usize = 8;
 
 pub(super) struct Base<'a> {
@@ -52,7 +55,7 @@ impl<'a> Base<'a> {
 
     pub fn create_cursor(&self) -> BaseCursor<'_> {
         let slice = (0, self.bytes.as_deref().unwrap_or_default());
-        BaseCursor { base: self, slice, blocks: Default::default() }
+        BaseCursor { base: self, slice, blocks: Default::default(), last_range: 0..0 }
     }
 }
 
@@ -63,6 +66,8 @@ pub(super) struct BaseCursor<'a> {
     slice: (u64, &'a [u8]),
     /// Direct-mapped by block index: the offset of a block and its bytes.
     blocks: [(u64, Vec<u8>); CACHED_BLOCK_COUNT],
+    /// The block that was read last.
+    last_range: Range<u64>,
 }
 
 impl BaseCursor<'_> {
@@ -73,19 +78,24 @@ impl BaseCursor<'_> {
         if position < self.slice.1.len() as u64 {
             return Ok((self.slice.1, position as usize));
         }
-        let start = offset - offset % BLOCK_BYTES;
-        let (cached_start, bytes) =
-            &mut self.blocks[(offset / BLOCK_BYTES) as usize % CACHED_BLOCK_COUNT];
-        if bytes.is_empty() || *cached_start != start {
+        let (start, bytes) = &mut self.blocks[(offset / BLOCK_BYTES) as usize % CACHED_BLOCK_COUNT];
+        if offset.wrapping_sub(*start) >= bytes.len() as u64 {
             if let Some(slice) = self.base.source.find_slice(offset) {
                 self.slice = slice;
                 return Ok((slice.1, (offset - slice.0) as usize));
             }
-            bytes.resize(BLOCK_BYTES.min(self.base.size - start) as usize, 0);
-            self.base.source.read_exact_at(bytes, start)?;
-            *cached_start = start;
+            let last_length = self.last_range.end - self.last_range.start;
+            let length = match self.base.has_cheap_reads {
+                true if offset.abs_diff(self.last_range.end) > last_length => FIRST_BLOCK_BYTES,
+                true => (2 * last_length).clamp(FIRST_BLOCK_BYTES, BLOCK_BYTES),
+                false => BLOCK_BYTES,
+            };
+            *start = offset - offset % length;
+            self.last_range = *start..*start + length;
+            bytes.resize(length.min(self.base.size - *start) as usize, 0);
+            self.base.source.read_exact_at(bytes, *start)?;
         }
-        Ok((bytes, (offset - start) as usize))
+        Ok((bytes, (offset - *start) as usize))
     }
 
     /// Returns a short range of the base.
