@@ -4,7 +4,7 @@
 //! file, named in order. Of three consecutive versions, the third is an ordinary edit of the second.
 //! The first and the third also stand for two independent edits of the second, one of them reversed.
 //! With `DIVERGENT=DIR`, the stale edits are real ones instead: `DIR/<file name>/<version>` is another
-//! edit of that version than the next of the history. `OMITS_RAW=1` always decodes compressed files.
+//! edit of that version than the next of the history.
 
 #[path = "../src/descent.rs"]
 #[allow(dead_code)]
@@ -13,11 +13,10 @@ mod descent;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use rayon::prelude::*;
 
-use self::descent::{ChunkedFile, Parameters, compare_files, keeps_raw_change};
+use self::descent::ComparedFiles;
 
 /// Returns the triple count, the false alarms with one and with four earlier versions, the exact
 /// reverts, the stale edits, and the misses among those.
@@ -25,29 +24,21 @@ fn measure_history(directory: &Path) -> [usize; 6] {
     let entries = fs::read_dir(directory).expect("the directory is readable");
     let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     paths.sort();
-    let contents: Vec<_> = paths.iter().map(|path| Arc::new(fs::read(path).unwrap())).collect();
+    let contents: Vec<_> = paths.iter().map(|path| fs::read(path).unwrap()).collect();
     let size = contents.iter().map(|content| content.len()).max().unwrap_or(0) as u64;
-    let parameters = Parameters::choose(&paths[paths.len() - 1], size, paths.len()).unwrap();
-    let omits_raw = std::env::var_os("OMITS_RAW").is_some();
-    let read_file = |path: &PathBuf| {
-        let read = |parameters| ChunkedFile::read(path, parameters, &std::env::temp_dir()).unwrap();
-        (read(parameters), parameters.find_raw().filter(|_| !omits_raw).map(read))
-    };
-    let files: Vec<_> = paths.iter().map(read_file).collect();
-    type Forms = (ChunkedFile, Option<ChunkedFile>);
-    let is_stale = |edited: &Forms, older: &Forms, newer: &Forms| {
-        let raw = edited.1.as_ref().zip(older.1.as_ref().zip(newer.1.as_ref()));
-        !raw.is_some_and(|(edited, (older, newer))| keeps_raw_change(edited, older, newer))
-            && compare_files(&edited.0, &older.0, &newer.0).unwrap().is_reversal
+    let is_stale = |edited: &PathBuf, older: &PathBuf, newer: &PathBuf| {
+        let (edited, older, newer) = (edited.clone(), vec![older.clone()], vec![newer.clone()]);
+        let files = ComparedFiles { edited, older, newer, size, ..Default::default() };
+        files.is_suspected(&std::env::temp_dir()).unwrap()
     };
     let mut totals = [0; 6];
-    for index in 2..files.len() {
-        let [first, second, third] = [2, 1, 0].map(|distance| &files[index - distance]);
+    for index in 2..paths.len() {
+        let [first, second, third] = [2, 1, 0].map(|distance| &paths[index - distance]);
         if contents[index.saturating_sub(5)..index].contains(&contents[index]) {
             totals[3] += 1;
             continue;
         }
-        let mut earlier = files[index.saturating_sub(5)..index - 1].iter();
+        let mut earlier = paths[index.saturating_sub(5)..index - 1].iter();
         totals[0] += 1;
         totals[1] += usize::from(is_stale(third, first, second));
         totals[2] += usize::from(earlier.any(|earlier| is_stale(third, earlier, second)));
@@ -56,7 +47,7 @@ fn measure_history(directory: &Path) -> [usize; 6] {
             Some(root) => {
                 let relative_path = paths[index - 1].strip_prefix(directory.parent().unwrap());
                 let path = Path::new(&root).join(relative_path.unwrap());
-                Vec::from_iter(path.exists().then(|| is_stale(&read_file(&path), second, third)))
+                Vec::from_iter(path.exists().then(|| is_stale(&path, second, third)))
             }
         };
         totals[4] += verdicts.len();

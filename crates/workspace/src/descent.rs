@@ -11,17 +11,25 @@ mod chunks;
 mod hashes;
 #[path = "descent/lines.rs"]
 mod lines;
+#[path = "descent/prefixes.rs"]
+mod prefixes;
 #[path = "descent/runs.rs"]
 mod runs;
+#[path = "descent/versions.rs"]
+mod versions;
 #[path = "descent/zstandard.rs"]
 mod zstandard;
 
+use std::fs::File;
 use std::io;
+use std::path::Path;
 
-use self::chunks::{ChunkCounts, count_chunks};
-pub use self::chunks::{ChunkedFile, Parameters};
+use deltastore_client::FileStat;
+
+use self::chunks::{ChunkCounts, ChunkedFile, count_chunks};
 use self::lines::count_line_pairs;
 use self::runs::{Run, find_runs};
+pub use self::versions::ComparedFiles;
 
 /// The bits of `Run::files`.
 const OLDER: u8 = 1;
@@ -49,8 +57,10 @@ const UNDISPUTED_BYTES_MIN: u64 = 200;
 /// A file is unrelated to a version that has at most one in this many of its chunks or pairs of lines.
 const RELATED_SHARE_DIVISOR: u64 = 4;
 
-/// Fewer chunks of compressed bytes may be a header or a directory.
-const RAW_CHUNK_COUNT_MIN: u64 = 32;
+/// Fewer chunks may be a header or a directory.
+const KEPT_CHUNK_COUNT_MIN: u64 = 32;
+/// Noise gives a decoded stale edit less than this multiple of its restored chunks as kept ones.
+const KEPT_CHUNK_FACTOR: u64 = 8;
 
 struct Evidence {
     runs: Vec<Run>,
@@ -59,15 +69,20 @@ struct Evidence {
 }
 
 /// What an edited file has of the change from an older to a newer version.
-pub struct Comparison {
+struct Comparison {
     /// Whether the bytes alone show an edit of the older version.
-    pub is_reversal: bool,
+    is_reversal: bool,
     /// False if they show that the file is no such edit: it has the whole change, or is unrelated.
-    pub may_be_reversal: bool,
+    may_be_reversal: bool,
     /// Whether the file has a chunk or a pair of lines that the change removed.
-    pub restores_any: bool,
+    restores_any: bool,
     /// Whether the file has all that the change added, and nothing that it removed.
-    pub keeps_all: bool,
+    keeps_all: bool,
+}
+
+/// Keeps `FileStat::is_unread`, without which the next command would hash a saved file again.
+fn open_file(path: &Path) -> io::Result<File> {
+    FileStat::from_path(path)?.open_file(path)
 }
 
 /// Returns how many of the keys of `counts` are in each combination of the three files.
@@ -80,7 +95,7 @@ fn count_combinations(counts: &ChunkCounts) -> impl Fn(u8) -> u64 + use<> {
     move |files| totals[usize::from(files)]
 }
 
-pub fn compare_files(
+fn compare_files(
     edited: &ChunkedFile,
     older: &ChunkedFile,
     newer: &ChunkedFile,
@@ -108,22 +123,31 @@ pub fn compare_files(
     })
 }
 
-/// The usual case, which needs no shingles: most added chunks are kept, and almost none is restored.
-fn keeps_most_chunks(counts: &ChunkCounts) -> bool {
-    let [kept, only_newer, restored] = [KEPT, NEWER, RESTORED].map(count_combinations(counts));
+/// Returns whether most added chunks are kept, and almost none is restored.
+fn keeps_most_chunks([kept, only_newer, restored]: [u64; 3]) -> bool {
     kept > only_newer.max(20 * restored)
 }
 
 /// Returns whether the bytes of compressed files show an edit of `newer`, so that no stream needs decoding.
 /// An edit changes the rest of its stream, so some of the newer version and none of the older suffice.
-pub fn keeps_raw_change(edited: &ChunkedFile, older: &ChunkedFile, newer: &ChunkedFile) -> bool {
+fn keeps_raw_change(edited: &ChunkedFile, older: &ChunkedFile, newer: &ChunkedFile) -> bool {
     let counts = count_chunks([older, newer, edited]);
-    let [kept, restored] = [KEPT, RESTORED].map(count_combinations(&counts));
-    keeps_most_chunks(&counts) || (restored == 0 && kept >= RAW_CHUNK_COUNT_MIN)
+    let totals @ [kept, _, restored] = [KEPT, NEWER, RESTORED].map(count_combinations(&counts));
+    keeps_most_chunks(totals) || (restored == 0 && kept >= KEPT_CHUNK_COUNT_MIN)
+}
+
+/// The usual case, which needs no shingles. Noise takes as many chunks from the older version alone as from the
+/// newer, so their difference is an insertion that the file lacks.
+fn keeps_chunks(counts: &ChunkCounts) -> bool {
+    let get_count = count_combinations(counts);
+    let totals @ [kept, only_newer, restored] = [KEPT, NEWER, RESTORED].map(&get_count);
+    let lacks_insertion = only_newer > get_count(OLDER) + 4 * kept;
+    keeps_most_chunks(totals)
+        || (kept >= KEPT_CHUNK_COUNT_MIN && kept > KEPT_CHUNK_FACTOR * restored && !lacks_insertion)
 }
 
 fn restores_shingles(files: [&ChunkedFile; 3], counts: ChunkCounts) -> io::Result<bool> {
-    if keeps_most_chunks(&counts) {
+    if keeps_chunks(&counts) {
         return Ok(false);
     }
     let lengths = files.map(ChunkedFile::count_shingles);
@@ -212,6 +236,7 @@ mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
+    use super::chunks::Parameters;
     use super::*;
 
     fn create_bytes(seed: u64, size: usize) -> Vec<u8> {
@@ -228,7 +253,8 @@ mod tests {
         let mut file = tempfile::NamedTempFile::new().unwrap();
         file.write_all(&zstd::encode_all(&bytes[..], 1).unwrap()).unwrap();
         let parameters = Parameters::choose(file.path(), 300_000, 3).unwrap();
-        ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
+        ChunkedFile::read(file.path(), parameters, &std::env::temp_dir(), &Default::default())
+            .unwrap()
     }
 
     fn is_stale(texts: [&str; 3]) -> bool {
@@ -236,7 +262,8 @@ mod tests {
             let mut file = tempfile::NamedTempFile::new().unwrap();
             file.write_all(text.replace(' ', "\n").as_bytes()).unwrap();
             let parameters = Parameters::choose(file.path(), 100, 3).unwrap();
-            ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
+            ChunkedFile::read(file.path(), parameters, &std::env::temp_dir(), &Default::default())
+                .unwrap()
         });
         compare_files(&edited, &older, &newer).unwrap().is_reversal
     }
@@ -274,6 +301,58 @@ mod tests {
                 expected,
                 "flags={flags:?}"
             );
+        }
+    }
+
+    #[test]
+    fn an_edit_that_has_a_small_part_of_an_insertion_is_found() {
+        let [older, shared, inserted] =
+            [(1, 300_000), (2, 8_000), (3, 200_000)].map(|(seed, size)| create_bytes(seed, size));
+        let newer = [&older[..], &shared, &inserted].concat();
+        let directory = tempfile::tempdir().unwrap();
+        let write_file = |name: &str, content: &[u8]| {
+            std::fs::write(directory.path().join(name), content).unwrap();
+            directory.path().join(name)
+        };
+        let files = ComparedFiles {
+            edited: write_file("edited", &[&older[..], &shared].concat()),
+            older: vec![write_file("older", &older)],
+            newer: vec![write_file("newer", &newer)],
+            size: newer.len() as u64,
+            ..Default::default()
+        };
+        assert!(files.is_suspected(directory.path()).unwrap());
+    }
+
+    #[test]
+    fn versions_share_the_chunks_of_their_equal_frames() {
+        let (directory, known) = (tempfile::tempdir().unwrap(), Default::default());
+        let [edited, older, newer] = [[1, 2, 5], [1, 2, 3], [1, 4, 3]].map(|seeds| {
+            let frames = seeds.map(|s| zstd::bulk::compress(&create_bytes(s, 20_000), 1).unwrap());
+            let path = directory.path().join("scene");
+            std::fs::write(&path, frames.concat()).unwrap();
+            let parameters = Parameters::choose(&path, 60_000, 3).unwrap();
+            ChunkedFile::read(&path, parameters, directory.path(), &known).unwrap()
+        });
+        assert_eq!(known.lock().len(), 5);
+        assert!(compare_files(&edited, &older, &newer).unwrap().is_reversal);
+        assert!(!compare_files(&edited, &newer, &older).unwrap().is_reversal);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_comparison_leaves_a_file_marked_as_unread() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let content = create_bytes(1, 1000);
+        for content in [zstd::bulk::compress(&content, 1).unwrap(), content] {
+            std::fs::write(&file, content).unwrap();
+            let times =
+                std::fs::FileTimes::new().set_accessed(deltastore_client::get_unread_time());
+            file.as_file().set_times(times).unwrap();
+            let files =
+                ComparedFiles { edited: file.path().into(), size: 1000, ..Default::default() };
+            assert!(!files.is_suspected(&std::env::temp_dir()).unwrap());
+            assert!(FileStat::from_path(file.path()).unwrap().is_unread);
         }
     }
 

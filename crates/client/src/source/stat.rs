@@ -62,7 +62,7 @@ impl FileStat {
     }
 
     /// Opens `path`, which has this metadata, so that reading it does not clear `is_unread`.
-    pub(crate) fn open_file(&self, path: &Path) -> io::Result<File> {
+    pub fn open_file(&self, path: &Path) -> io::Result<File> {
         let file = File::open(path)?;
         #[cfg(target_os = "linux")]
         if self.is_unread {

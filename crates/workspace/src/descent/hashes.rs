@@ -7,54 +7,95 @@ const HASH_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const BLOCK_SHINGLE_COUNT: usize = 64;
 
 /// Returns the hash of the shingle that starts at `bytes[0]`.
+#[inline]
 pub fn hash_shingle(bytes: &[u8]) -> u64 {
     let value = u64::from_be_bytes(*bytes.first_chunk().expect("a shingle has 8 bytes"));
     (value ^ HASH_MULTIPLIER).wrapping_mul(HASH_MULTIPLIER)
 }
 
-/// Returns a mask of those of the first `BLOCK_SHINGLE_COUNT` shingles of `bytes` whose hashes exceed
-/// `threshold`.
-fn compare_block(bytes: &[u8], threshold: u64) -> u64 {
+/// The bytes of the shingles of one mask, and one more.
+type Block = [u8; BLOCK_SHINGLE_COUNT + 8];
+
+/// Calls `visit` with the index of each block of the shingles of `bytes`, and the mask of those whose hashes
+/// exceed `threshold`, until it returns a value. Bits beyond the last shingle are arbitrary.
+fn visit_masks<T>(
+    bytes: &[u8],
+    threshold: u64,
+    visit: impl FnMut(usize, u64) -> Option<T>,
+) -> Option<T> {
     #[cfg(target_arch = "x86_64")]
-    if let Some(block) = bytes.first_chunk()
-        && is_x86_feature_detected!("avx512bw")
-        && is_x86_feature_detected!("avx512dq")
-    {
+    if is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("avx512dq") {
         // SAFETY: the processor has the features.
-        return unsafe { compare_block_avx512(block, threshold) };
+        return unsafe { visit_masks_avx512(bytes, threshold, visit) };
     }
-    let shingles = bytes[..bytes.len().min(BLOCK_SHINGLE_COUNT + PADDING_BYTES)].windows(8);
+    visit_blocks(bytes, |block| compare_block(block, threshold), visit)
+}
+
+#[cfg(target_arch = "x86_64")]
+#[target_feature(enable = "avx512bw,avx512dq")]
+fn visit_masks_avx512<T>(
+    bytes: &[u8],
+    threshold: u64,
+    visit: impl FnMut(usize, u64) -> Option<T>,
+) -> Option<T> {
+    visit_blocks(bytes, |block| compare_block_avx512(block, threshold), visit)
+}
+
+#[inline(always)]
+fn visit_blocks<T>(
+    bytes: &[u8],
+    compute_mask: impl Fn(&Block) -> u64,
+    mut visit: impl FnMut(usize, u64) -> Option<T>,
+) -> Option<T> {
+    let (mut start, mut padded): (_, Block) = (0, [0; _]);
+    while start + PADDING_BYTES < bytes.len() {
+        let rest = &bytes[start..];
+        let block = match rest.first_chunk() {
+            Some(block) => block,
+            None => {
+                padded[..rest.len()].copy_from_slice(rest);
+                &padded
+            }
+        };
+        if let Some(result) = visit(start, compute_mask(block)) {
+            return Some(result);
+        }
+        start += BLOCK_SHINGLE_COUNT;
+    }
+    None
+}
+
+fn compare_block(block: &Block, threshold: u64) -> u64 {
+    let shingles = block[..BLOCK_SHINGLE_COUNT + PADDING_BYTES].windows(8);
     shingles.rfold(0, |mask, shingle| 2 * mask + u64::from(hash_shingle(shingle) > threshold))
 }
 
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512bw,avx512dq")]
-fn compare_block_avx512(block: &[u8; BLOCK_SHINGLE_COUNT + 8], threshold: u64) -> u64 {
+#[inline]
+fn compare_block_avx512(block: &Block, threshold: u64) -> u64 {
     use std::arch::x86_64::*;
 
-    // Lane `n` gets the bytes `n..n + 8` of 16, in big-endian order.
-    let [a, b, c, d, e, f, g, h] = const { [0, 1, 2, 3, 4, 5, 6, 7] }
-        .map(|n| 0x0001_0203_0405_0607 + n * 0x0101_0101_0101_0101);
-    let pattern = _mm512_setr_epi64(a, b, c, d, e, f, g, h);
+    let (low, high) = (0x0001_0203_0405_0607, 0x0809_0a0b_0c0d_0e0f);
+    let byte_reversal = _mm512_setr4_epi64(low, high, low, high);
     let multiplier = _mm512_set1_epi64(HASH_MULTIPLIER as i64);
-    let (threshold, mut masks) = (_mm512_set1_epi64(threshold as i64), [0; 8]);
-    for (index, mask) in masks.iter_mut().enumerate() {
-        // SAFETY: the slice has the 16 bytes that are read.
-        let bytes = unsafe { _mm_loadu_si128(block[8 * index..][..16].as_ptr().cast()) };
-        let values = _mm512_shuffle_epi8(_mm512_broadcast_i32x4(bytes), pattern);
+    let (threshold, mut masks) = (_mm512_set1_epi64(threshold as i64), _mm512_setzero_si512());
+    // Lane `n` gets the shingles `8 * n..8 * n + 8` in turn, and collects their bits.
+    for index in 0..8 {
+        // SAFETY: the slice has the 64 bytes that are read.
+        let bytes = unsafe { _mm512_loadu_si512(block[index..][..64].as_ptr().cast()) };
+        let values = _mm512_shuffle_epi8(bytes, byte_reversal);
         let hashes = _mm512_mullo_epi64(_mm512_xor_si512(values, multiplier), multiplier);
-        *mask = _mm512_cmpgt_epu64_mask(hashes, threshold);
+        let is_above = _mm512_cmpgt_epu64_mask(hashes, threshold);
+        masks = _mm512_mask_or_epi64(masks, is_above, masks, _mm512_set1_epi64(1 << index));
     }
-    u64::from_le_bytes(masks)
+    _mm_cvtsi128_si64(_mm512_cvtepi64_epi8(masks)) as u64
 }
 
 /// Returns the index of the first shingle of `bytes` whose hash exceeds `threshold`.
 pub fn find_hash_above(bytes: &[u8], threshold: u64) -> Option<usize> {
-    let mut starts = (0..bytes.len().saturating_sub(PADDING_BYTES)).step_by(BLOCK_SHINGLE_COUNT);
-    starts.find_map(|start| {
-        let mask = compare_block(&bytes[start..], threshold);
-        (mask != 0).then(|| start + mask.trailing_zeros() as usize)
-    })
+    let find_first = |start, mask: u64| (mask != 0).then(|| start + mask.trailing_zeros() as usize);
+    visit_masks(bytes, threshold, find_first).filter(|index| index + PADDING_BYTES < bytes.len())
 }
 
 /// Calls `visit` with the index of each of the first `count_max` shingles of `bytes` whose hashes are at
@@ -66,14 +107,15 @@ pub fn visit_low_hashes(
     mut visit: impl FnMut(usize),
 ) {
     let shingle_count = bytes.len().saturating_sub(PADDING_BYTES);
-    for start in (0..shingle_count).step_by(BLOCK_SHINGLE_COUNT) {
+    visit_masks(bytes, hash_max, |start, mask| {
         let absent_count = BLOCK_SHINGLE_COUNT.saturating_sub(shingle_count - start);
-        let mut mask = !compare_block(&bytes[start..], hash_max) & u64::MAX >> absent_count;
+        let mut mask = !mask & u64::MAX >> absent_count;
         while mask != 0 && count_max > 0 {
             visit(start + mask.trailing_zeros() as usize);
             (mask, count_max) = (mask & (mask - 1), count_max - 1);
         }
-    }
+        (count_max == 0).then_some(())
+    });
 }
 
 #[cfg(test)]
@@ -89,6 +131,10 @@ mod tests {
                 let is_low = |index: &usize| hash_shingle(&bytes[*index..]) <= threshold;
                 let indexes = 0..bytes.len().saturating_sub(PADDING_BYTES);
                 assert_eq!(find_hash_above(bytes, threshold), indexes.clone().find(|i| !is_low(i)));
+                if let Some(block) = bytes.first_chunk() {
+                    let first_mask = visit_masks(bytes, threshold, |_, mask| Some(mask));
+                    assert_eq!(first_mask, Some(compare_block(block, threshold)));
+                }
                 let mut visited = Vec::new();
                 visit_low_hashes(bytes, threshold, 150, |index| visited.push(index));
                 assert_eq!(visited, Vec::from_iter(indexes.filter(is_low).take(150)));

@@ -4,7 +4,6 @@
 //! changed byte is found in a file of any size. The samples are partitioned by their hashes, so that each
 //! step runs in parallel and within a core's cache.
 
-use std::collections::HashMap;
 use std::io;
 
 use deltastore_scheduler::map_in_parallel;
@@ -17,6 +16,7 @@ const SAMPLE_COUNT: u64 = 1 << 20;
 /// About this many samples at most are in a batch, and in a partition.
 const STEP_SAMPLE_COUNT: u64 = 1 << 14;
 const ALL_FILES: u8 = 0b111;
+const MIXING_MULTIPLIER: u64 = 0xd6e8_feb8_6659_fd93;
 
 /// Consecutive shingles of the last of the files that have them.
 #[derive(Clone, Copy)]
@@ -34,12 +34,13 @@ type NumberedChunk<'a> = (&'a Chunk, u32);
 struct Batch {
     file_index: usize,
     start: u64,
-    /// The offset from `start` and the partition of each sample, in the order of the file.
-    samples: Vec<(u32, u8)>,
+    /// In the order of the file. Each has its offset from `start`, and its partition in the lowest byte.
+    samples: Vec<u32>,
     /// The number and the sample count of each span.
     spans: Vec<(u32, usize)>,
-    /// The hashes of `samples`, sorted stably by partition.
-    hashes: Vec<u64>,
+    /// The hashes of `samples`, sorted stably by partition. With that, about four pairs of three million
+    /// collide.
+    hashes: Vec<u32>,
     /// The index in `hashes` of the start of each partition, and their length.
     partition_starts: Vec<usize>,
 }
@@ -89,16 +90,15 @@ impl Batch {
                     let length = (shingles.end - shingles.start) as usize + PADDING_BYTES;
                     let bytes = &span_bytes[(shingles.start - range.start) as usize..][..length];
                     // Repetitive data may consist of sampled shingles alone.
-                    let count_max = 4 * length / (u64::MAX / hash_max) as usize + 8;
+                    let count_max = 4 * length / stride as usize + 8;
                     visit_low_hashes(bytes, hash_max, count_max, |index| {
                         let hash = hash_shingle(&bytes[index..]);
-                        let partition = ((hash * stride) >> 56) as usize & (partition_count - 1);
+                        let hash = (hash ^ hash >> 32).wrapping_mul(MIXING_MULTIPLIER);
+                        let partition = (hash >> 56) as usize & (partition_count - 1);
                         partition_starts[partition + 1] += 1;
-                        samples.push((
-                            (shingles.start - start) as u32 + index as u32,
-                            partition as u8,
-                        ));
-                        unsorted.push(hash);
+                        let offset = (shingles.start - start) as u32 + index as u32;
+                        samples.push(offset << 8 | partition as u32);
+                        unsorted.push((hash >> 24) as u32);
                     });
                 }
             })?;
@@ -107,36 +107,44 @@ impl Batch {
         (0..partition_count)
             .for_each(|index| partition_starts[index + 1] += partition_starts[index]);
         let (mut hashes, mut indexes) = (vec![0; samples.len()], partition_starts.clone());
-        for (hash, &(_, partition)) in unsorted.into_iter().zip(&samples) {
-            let index = &mut indexes[usize::from(partition)];
+        for (hash, &sample) in unsorted.into_iter().zip(&samples) {
+            let index = &mut indexes[usize::from(sample as u8)];
             (hashes[*index], *index) = (hash, *index + 1);
         }
         Ok(Self { file_index, start, samples, spans, hashes, partition_starts })
     }
 
-    fn get_hashes(&self, partition: usize) -> &[u64] {
+    fn get_hashes(&self, partition: usize) -> &[u32] {
         &self.hashes[self.partition_starts[partition]..self.partition_starts[partition + 1]]
     }
 
     /// Returns the runs of this batch with their span numbers: those that `is_reported`, and the first and the
     /// last, which may continue in other batches. `classes` has the files of the samples of each partition.
-    fn list_runs(
-        &self,
-        mut classes: Vec<&[u8]>,
-        is_reported: impl Fn(&Run) -> bool,
-    ) -> Vec<(Run, u32)> {
-        let (mut runs, mut samples) = (Vec::<(Run, u32)>::new(), self.samples.iter());
-        for &(span_number, sample_count) in &self.spans {
-            for &(offset, partition) in samples.by_ref().take(sample_count) {
-                let files = classes[usize::from(partition)].split_off_first();
-                let files = *files.expect("each sample has a class");
-                let next =
-                    (Run { files, offset: self.start + u64::from(offset), length: 1 }, span_number);
-                match &mut runs[..] {
-                    [.., last] if continues_run(last, &next) => extend_run(&mut last.0, &next.0),
-                    [_, .., last] if !is_reported(&last.0) => *last = next,
-                    _ => runs.push(next),
-                }
+    fn list_runs(&self, classes: &[&[u8]], is_reported: impl Fn(&Run) -> bool) -> Vec<(Run, u32)> {
+        let (classes, mut indexes) = (classes.concat(), self.partition_starts.clone());
+        let take_class = |&sample: &u32| {
+            let index = &mut indexes[usize::from(sample as u8)];
+            classes[std::mem::replace(index, *index + 1)]
+        };
+        let files = Vec::from_iter(self.samples.iter().map(take_class));
+        let (mut runs, mut span_start) = (Vec::<(Run, u32)>::new(), 0);
+        let mut run_ends = vec![0; files.len()];
+        for &(span_number, sample_count) in self.spans.iter().filter(|span| span.1 > 0) {
+            // No branch depends on a class, since noise makes those unpredictable.
+            let (span_end, mut run_count) = (span_start + sample_count, 0);
+            for (index, pair) in (span_start + 1..).zip(files[span_start..span_end].windows(2)) {
+                run_ends[run_count] = index as u32;
+                run_count += usize::from(pair[0] != pair[1]);
+            }
+            run_ends[run_count] = span_end as u32;
+            for end in run_ends[..=run_count].iter().map(|&end| end as usize) {
+                let start = std::mem::replace(&mut span_start, end);
+                let [first, last] = [start, end - 1].map(|i| u64::from(self.samples[i] >> 8));
+                let (offset, length) = (self.start + first, last + 1 - first);
+                let run = Run { files: files[start], offset, length };
+                let is_kept = is_reported(&run) | (start == 0) | (end == files.len());
+                runs.push((run, span_number));
+                runs.truncate(runs.len() - usize::from(!is_kept));
             }
         }
         runs
@@ -153,19 +161,22 @@ fn extend_run(last: &mut Run, next: &Run) {
 
 /// Returns the files that have each sample of `partition`, in the order of `batches`.
 fn classify_partition(batches: &[Batch], partition: usize) -> Vec<u8> {
-    let sample_count = batches.iter().map(|batch| batch.get_hashes(partition).len()).sum();
-    let mut distinct =
-        HashMap::with_capacity_and_hasher(sample_count / 2, foldhash::fast::RandomState::default());
-    // Only the first sample with a hash collects the files.
-    let (mut files, mut first_indexes) = (vec![0; sample_count], Vec::with_capacity(sample_count));
+    let sample_count: usize = batches.iter().map(|batch| batch.get_hashes(partition).len()).sum();
+    // A table with linear probing of hashes and their files. A slot without files is empty.
+    let mut slots = vec![(0, 0); (2 * sample_count).next_power_of_two()];
+    let (index_mask, mut slot_indexes) = (slots.len() - 1, Vec::with_capacity(sample_count));
     for batch in batches {
-        for &hash in batch.get_hashes(partition) {
-            let first_index = *distinct.entry(hash).or_insert(first_indexes.len());
-            files[first_index] |= 1 << batch.file_index;
-            first_indexes.push(first_index);
-        }
+        slot_indexes.extend(batch.get_hashes(partition).iter().map(|&hash| {
+            let mut index = hash as usize & index_mask;
+            // One branch, which is predictable, in place of two.
+            while (slots[index].0 ^ hash).min(u32::from(slots[index].1)) != 0 {
+                index = (index + 1) & index_mask;
+            }
+            slots[index] = (hash, slots[index].1 | 1u8 << batch.file_index);
+            index as u32
+        }));
     }
-    first_indexes.iter().map(|&index| files[index]).collect()
+    slot_indexes.iter().map(|&index| slots[index as usize].1).collect()
 }
 
 /// Returns the runs of at least `length_min` shingles that only one or two of `files` have.
@@ -197,7 +208,7 @@ pub fn find_runs(
     })?;
 
     let is_reported = |run: &Run, file_index: usize| {
-        run.files != ALL_FILES && run.files >> file_index == 1 && run.length >= length_min
+        (run.files != ALL_FILES) & (run.files >> file_index == 1) & (run.length >= length_min)
     };
     let mut remaining = Vec::from_iter(classes.iter().map(Vec::as_slice));
     let classified = batches.into_iter().map(|batch| {
@@ -207,7 +218,7 @@ pub fn find_runs(
         (Vec::from_iter(own), batch)
     });
     let lists = map_in_parallel(classified, |(classes, batch)| {
-        let runs = batch.list_runs(classes, |run| is_reported(run, batch.file_index));
+        let runs = batch.list_runs(&classes, |run| is_reported(run, batch.file_index));
         io::Result::Ok((batch.file_index, runs))
     })?;
     let mut runs = Vec::with_capacity(lists.iter().map(|(_, runs)| runs.len()).sum());

@@ -4,19 +4,22 @@
 //! replaced although no program had read it; and bytes that reverse the change. It only ever refuses a
 //! save.
 
+mod version_files;
+
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
-use std::{fs, io};
 
-use deltastore_client::{Download, Error, LocalBase, Result, VersionReference, ignore_error};
-use deltastore_model::{Content, ErrorCode, VersionId, fold_path};
+use deltastore_client::{Error, Result, VersionReference, ignore_error};
+use deltastore_model::{ErrorCode, VersionId, fold_path};
 use deltastore_scheduler::Phase;
-use deltastore_system::run_blocking;
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use rayon::prelude::*;
+use tokio::sync::Mutex;
 
-use crate::descent::{ChunkedFile, Parameters, compare_files, keeps_raw_change};
+use self::version_files::VersionFiles;
+use crate::descent::ComparedFiles;
 use crate::names::STATE_DIRECTORY;
 use crate::plan::WorkingFile;
 use crate::plan::save::list_saved_renames;
@@ -34,9 +37,15 @@ use crate::workspace_cache::has_content;
 /// Bounds the memory of the comparisons, and the disk space of the downloaded versions.
 const CONCURRENT_FILE_COUNT: usize = 4;
 
-/// The errors of a version that the cluster will never serve.
-const UNREADABLE_CODES: [ErrorCode; 4] =
-    [ErrorCode::Purged, ErrorCode::ContentLost, ErrorCode::NotFound, ErrorCode::Forbidden];
+/// A download takes up to this multiple of its size on the disk.
+const DOWNLOAD_SPACE_FACTOR: u64 = 2;
+
+/// Where the checks of one save put their downloads.
+struct Downloads<'a> {
+    directory: &'a Path,
+    /// The checks of files whose versions may not all fit on the volume run one at a time.
+    scarce_space_lock: Mutex<()>,
+}
 
 /// By key, the version that an editor loaded.
 pub type LoadedVersions = HashMap<String, VersionId>;
@@ -60,6 +69,7 @@ pub async fn find_stale_edits(
     let directory = workspace.get_root().join(STATE_DIRECTORY).join("compared");
     // An interrupted command may have left downloads. Creating new ones reports any real fault.
     workspace.files.remove_temporary_directory(&directory);
+    let downloads = Downloads { directory: &directory, scarce_space_lock: Mutex::default() };
     let moved = unsaved.iter().zip(0..).filter(|(working, _)| !working.is_copy_source());
     let moved_indexes: HashMap<_, _> =
         moved.filter_map(|(working, index)| Some((working.file.get_base_id()?, index))).collect();
@@ -88,7 +98,7 @@ pub async fn find_stale_edits(
             // A merge of heads was compared before it was written, and has a check of its own.
             (None, Some(merge)) if !merge.heads.is_empty() => None,
             (None, _) => {
-                find_loaded_version(workspace, depot, [working, origin], local, record, &directory)
+                find_loaded_version(workspace, depot, [working, origin], local, record, &downloads)
                     .await?
             }
         };
@@ -163,153 +173,6 @@ async fn find_named_version(
     Ok((current_content != Some(value.content)).then_some((path, base)))
 }
 
-fn get_download_path(directory: &Path, version_index: usize) -> PathBuf {
-    directory.join(version_index.to_string())
-}
-
-/// Returns a file with the content of each of `versions`: the unchecked one in `paths`, or else a download in
-/// `directory`. A version that the cluster will never serve has none, and gives no evidence.
-async fn download_missing_versions(
-    depot: &Depot<'_>,
-    versions: &[VersionReference],
-    mut paths: Vec<Option<PathBuf>>,
-    directory: &Path,
-) -> Result<Vec<Option<PathBuf>>> {
-    let mut missing = Vec::from_iter((0..versions.len()).filter(|&index| paths[index].is_none()));
-    while !missing.is_empty() {
-        // Without any file, the latest version is downloaded first, as the base of the others.
-        let has_base = paths.iter().any(Option::is_some);
-        let indexes = missing.split_off(if has_base { 0 } else { missing.len() - 1 });
-        let create_download = |&index: &usize| {
-            let version = versions[index].clone();
-            // An equal base is copied without a lookup of the version.
-            let mut others =
-                versions.iter().zip(&paths).filter(|(v, _)| v.content != version.content);
-            let base = others.find_map(|(version, path)| {
-                Some(LocalBase { file: path.clone()?, version: version.clone() })
-            });
-            Download { output: get_download_path(directory, index), version, base }
-        };
-        let downloads = indexes.iter().map(create_download).collect();
-        let results = depot.cluster.download_files(downloads, Arc::new(|_| Ok(()))).await;
-        for (index, result) in indexes.into_iter().zip(results) {
-            paths[index] = match result {
-                Err(error) if error.get_code().is_some_and(|c| UNREADABLE_CODES.contains(&c)) => {
-                    None
-                }
-                result => result.map(|()| Some(get_download_path(directory, index)))?,
-            };
-        }
-    }
-    Ok(paths)
-}
-
-/// The files that decide whether an edit is stale.
-struct ComparedFiles<T> {
-    edited: PathBuf,
-    older: Vec<(PathBuf, T)>,
-    newer: Vec<PathBuf>,
-    /// A merge that a command wrote. An edit may start from it, or from a side of its conflict markers.
-    merge: Option<PathBuf>,
-    /// Whether `newer` has the parent and the written version, and only the user's saved edits lie between.
-    has_saved_edits: bool,
-    /// Whether no program has read the newer content.
-    is_unread: bool,
-    size: u64,
-}
-
-impl<T: Clone + Sync> ComparedFiles<T> {
-    /// Returns the edited, the older and the newer files.
-    fn read_files(
-        &self,
-        parameters: Parameters,
-        directory: &Path,
-    ) -> io::Result<(ChunkedFile, Vec<ChunkedFile>, Vec<ChunkedFile>)> {
-        let older_paths = self.older.iter().map(|(path, _)| path);
-        let paths =
-            Vec::from_iter([&self.edited].into_iter().chain(older_paths).chain(&self.newer));
-        let files =
-            paths.into_par_iter().map(|path| ChunkedFile::read(path, parameters, directory));
-        let mut older = files.collect::<io::Result<Vec<_>>>()?;
-        let (mut newer, edited) = (older.split_off(1 + self.older.len()), older.remove(0));
-        let mut texts = Vec::from_iter(self.merge.as_ref().map(fs::read).transpose()?);
-        let sides = texts.first().and_then(|text| split_marked_text(text));
-        texts.extend(sides.into_iter().flat_map(|[_, ours, theirs]| [ours, theirs]));
-        texts.extend((newer.is_empty() && texts.is_empty()).then(Vec::new));
-        for text in texts {
-            newer.push(ChunkedFile::new(Arc::new(text), parameters)?);
-        }
-        Ok((edited, older, newer))
-    }
-
-    fn find_loaded_version(&self, directory: &Path) -> io::Result<Option<T>> {
-        let file_count = 1 + self.older.len() + self.newer.len();
-        let parameters = Parameters::choose(&self.edited, self.size, file_count)?;
-        if let Some(raw) = parameters.find_raw().filter(|_| !self.is_unread) {
-            let (edited, older, newer) = self.read_files(raw, directory)?;
-            let is_succeeded =
-                |older| newer.iter().any(|newer| keeps_raw_change(&edited, older, newer));
-            if older.par_iter().all(is_succeeded) {
-                return Ok(None);
-            }
-        }
-        let (edited, older, newer) = self.read_files(parameters, directory)?;
-        if let ([parent, written], true) = (&newer[..], self.has_saved_edits)
-            && compare_files(&edited, written, parent)?.keeps_all
-        {
-            // No buffer from before the command has the edits that were saved after it.
-            return Ok(None);
-        }
-        let index = choose_older_version(&edited, &older, &newer, self.is_unread);
-        // Freeing decoded files takes about as long as comparing them.
-        rayon::spawn(move || drop((edited, older, newer)));
-        Ok(index?.map(|index| self.older[index].1.clone()))
-    }
-}
-
-/// Returns the index of the oldest of `older` whose own bytes `edited` has, if it lacks the changes from one of
-/// them to all of `newer`. `is_unread` tells that no program has read the newer content.
-fn choose_older_version(
-    edited: &ChunkedFile,
-    older: &[ChunkedFile],
-    newer: &[ChunkedFile],
-    is_unread: bool,
-) -> io::Result<Option<usize>> {
-    let lacks_all_changes = |older| {
-        for newer in newer {
-            let comparison = compare_files(edited, older, newer)?;
-            if !(comparison.is_reversal || (is_unread && comparison.may_be_reversal)) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    };
-    if !older.par_iter().map(lacks_all_changes).collect::<io::Result<Vec<_>>>()?.contains(&true) {
-        return Ok(None);
-    }
-    // A merge from too old a parent drops no edit, unlike one from too new a parent.
-    let find_closest = |closest: usize, index| {
-        let comparison = compare_files(edited, &older[index], &older[closest])?;
-        Ok(if comparison.is_reversal || comparison.restores_any { index } else { closest })
-    };
-    (1..older.len()).try_fold(0, find_closest).map(Some)
-}
-
-fn find_cached_file(
-    workspace: &Workspace,
-    depot: &Depot<'_>,
-    version: &VersionReference,
-) -> Option<PathBuf> {
-    let cached = depot.cluster.find_cached_base(version).map(|base| base.file);
-    cached.or_else(|| workspace.cache.find_written_file(version.content))
-}
-
-/// Returns the paths of those of `files` that do not have their contents.
-fn list_damaged_paths(files: &[(PathBuf, Content)]) -> Vec<PathBuf> {
-    let damaged = files.par_iter().filter(|(path, content)| !has_content(path, *content));
-    damaged.map(|(path, _)| path.clone()).collect()
-}
-
 /// Returns the version of `record` that `local` was most likely written from, if it is a stale edit.
 async fn find_loaded_version(
     workspace: &Workspace,
@@ -317,7 +180,7 @@ async fn find_loaded_version(
     [working, origin]: [&WorkingFile; 2],
     local: &LocalFile,
     record: Replacement,
-    directory: &Path,
+    Downloads { directory, scarce_space_lock }: &Downloads<'_>,
 ) -> Result<Option<(String, Base)>> {
     let (prefix, content) = (&workspace.prefix, local.value.content);
     let written_file = match (record.written_content, &record.written_version) {
@@ -376,54 +239,38 @@ async fn find_loaded_version(
     let has_saved_edits = record.saved_edit_count > 0 && merge.is_none() && current.len() == 2;
     let (versions, edited) =
         ([versions, current].concat(), workspace.files.get_path(&local.location));
-    // The cached files are hashed during the comparison, which is repeated without the damaged ones. Any
-    // download may also evict one.
-    let mut damaged_paths = Vec::new();
-    loop {
-        let find_file = |(index, version)| {
-            let downloaded =
-                Some(get_download_path(directory.path(), index)).filter(|p| p.exists());
-            let path = downloaded.or_else(|| find_cached_file(workspace, depot, version));
-            path.filter(|path| !damaged_paths.contains(path))
-        };
-        let cached = Vec::from_iter(versions.iter().enumerate().map(find_file));
-        let unchecked = cached.iter().zip(&versions);
-        let unchecked =
-            Vec::from_iter(unchecked.filter_map(|(path, v)| Some((path.clone()?, v.content))));
-        let mut paths =
-            download_missing_versions(depot, &versions, cached, directory.path()).await?;
-        let mut newer = Vec::from_iter(paths.split_off(loaded.len()).into_iter().flatten());
-        let older = paths.into_iter().zip(&loaded);
-        let mut older =
-            Vec::from_iter(older.filter_map(|(path, loaded)| Some((path?, loaded.clone()))));
-        // If the parent is purged, the newest readable version is compared with the older ones.
-        if newer.is_empty() && merge.is_none() && versions.len() > loaded.len() && !older.is_empty()
-        {
-            newer.push(older.remove(0).0);
-        }
-        let (merge, directory) = (merge.clone(), directory.path().to_owned());
-        let files = ComparedFiles {
-            edited: edited.clone(),
-            older,
-            newer,
-            merge,
+    let texts = read_merged_texts(merge.as_deref())?;
+    let free_bytes = fs4::available_space(&directory).unwrap_or(0);
+    let is_scarce =
+        free_bytes / DOWNLOAD_SPACE_FACTOR < size * (CONCURRENT_FILE_COUNT * versions.len()) as u64;
+    let _guard = OptionFuture::from(is_scarce.then(|| scarce_space_lock.lock())).await;
+    let files = VersionFiles {
+        workspace,
+        depot,
+        versions,
+        older_count: loaded.len(),
+        group_length: if is_scarce { 1 } else { loaded.len() },
+        directory: directory.path(),
+        compared: ComparedFiles {
+            edited,
+            texts,
             has_saved_edits,
             is_unread,
             size,
-        };
-        let compare = move || match rayon::join(
-            || files.find_loaded_version(&directory),
-            || list_damaged_paths(&unchecked),
-        ) {
-            (Err(error), _) => (Err(error), list_damaged_paths(&unchecked)),
-            results => results,
-        };
-        let (result, damaged) = run_blocking(compare).await;
-        if damaged.is_empty() {
-            return result.map_err(|error| Error::from_io(&edited, error));
-        }
-        damaged_paths.extend(damaged);
-    }
+            ..Default::default()
+        },
+        damaged_paths: Vec::new(),
+    };
+    Ok(files.find_loaded_version().await?.map(|index| loaded[index].clone()))
+}
+
+/// Returns the merge that a command wrote to `path`, and the sides of its conflict markers. An edit may start
+/// from any of them.
+fn read_merged_texts(path: Option<&Path>) -> Result<Vec<Arc<Vec<u8>>>> {
+    let Some(path) = path else { return Ok(Vec::new()) };
+    let text = fs::read(path).map_err(|error| Error::from_io(path, error))?;
+    let sides = split_marked_text(&text).into_iter().flat_map(|[_, ours, theirs]| [ours, theirs]);
+    Ok([text].into_iter().chain(sides).map(Arc::new).collect())
 }
 
 /// Adds to `update` the records of the files whose `entries` are stored.
