@@ -131,14 +131,23 @@ impl Selection {
     }
 
     /// Returns the selected paths that are below no other, folded. They may have excluded parts.
-    pub fn list_roots(&self) -> impl Iterator<Item = &str> {
-        let is_root = |key: &&str| {
-            key.is_empty() || (!self.has_root() && self.find_matches(key).count() == 1)
+    pub fn list_roots<'a>(&'a self) -> impl Iterator<Item = &'a str> {
+        // The earlier roots that are prefixes of the key as strings, such as `a` and `a.b` of `a.b/c`.
+        let mut prefixes = Vec::<&str>::new();
+        let is_root = move |key: &&'a str| {
+            while prefixes.pop_if(|prefix| !key.starts_with(*prefix)).is_some() {}
+            let is_ancestor = |root: &&str| root.is_empty() || key[root.len()..].starts_with('/');
+            let is_root = !prefixes.iter().any(is_ancestor);
+            prefixes.extend(is_root.then_some(*key));
+            is_root
         };
         self.keys.iter().map(String::as_str).filter(is_root)
     }
 
     pub fn intersect(&self, other: &Self) -> Self {
+        if other.is_all() && self.excluded.is_empty() {
+            return self.list_roots().map(String::from).collect();
+        }
         let sets = [&self.keys, &self.excluded, &other.keys, &other.excluded];
         let keys = sets.into_iter().flatten().map(String::as_str);
         Self::from_boundaries(keys, |key| self.contains(key) && other.contains(key))
@@ -162,6 +171,18 @@ impl Selection {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn roots_are_the_paths_below_no_other() {
+        let keys = ["", "a", "a b", "a b/c", "a.b", "a.b/c", "a/b", "a/b/c", "a/bc", "ab"];
+        for mask in 0..1 << keys.len() {
+            let chosen = (0..keys.len()).filter(|index| mask >> index & 1 == 1);
+            let selection = Selection::from_iter(chosen.map(|index| keys[index].to_owned()));
+            let expected = Selection::from_boundaries(keys.into_iter(), |k| selection.contains(k));
+            assert!(selection.list_roots().eq(&expected.keys), "{selection:?}");
+            assert_eq!(selection.intersect(&Selection::select_all()), expected);
+        }
+    }
 
     #[test]
     fn paths_match_whole_segments_in_any_case() {
