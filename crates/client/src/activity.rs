@@ -16,7 +16,7 @@ pub enum Activity<'a> {
     Hashed(u64),
     /// This many more files of a listing were received.
     Listed(u64),
-    /// The only file of a save is encoded, and the buffers for that are free. The save now waits.
+    /// The files of a save are encoded, and the buffers for that are free. The save now waits.
     Encoded,
 }
 

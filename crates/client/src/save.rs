@@ -1,5 +1,7 @@
 //! Atomic saves of any number of files.
 
+mod early_staging;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
@@ -15,7 +17,7 @@ use deltastore_model::{
     IdempotencyKey, LockRequestId, OPERATION_END_ATTRIBUTE, OPERATION_PART_ATTRIBUTE,
     OperationMark, Origin, VersionId,
 };
-use deltastore_scheduler::{JobClass, JobContext};
+use deltastore_scheduler::{JobClass, JobContext, map_in_parallel};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use hyper::Method;
 use jiff::Timestamp;
@@ -32,13 +34,15 @@ use crate::source::{Source, UploadInput};
 use crate::transport::{REBUILD_SPEED_FACTOR, Request, RequestBody};
 use crate::upload::{BODY_BYTES_MAX, BaseCopies, Transfer, UploadBody};
 use crate::window::{Window, WindowRequest};
-use crate::{Client, Error, Progress, Result, SavedVersion, VersionReference};
+use crate::{Activity, Client, Error, Progress, Result, SavedVersion, VersionReference};
 
 /// Up to this size an input is sent whole: a delta costs three more round trips to the node.
 pub const INLINE_BYTES_MAX: u64 = 256 << 10;
 const UPLOAD_PERMIT_COUNT: u32 = 16;
 /// The largest files use every core by themselves, and each has its own buffers, so they run alone.
 const BYTES_PER_PERMIT: u64 = 16 << 20;
+/// The inputs that one thread examines at a time.
+const PLANNED_STEP_LENGTH: usize = 256;
 /// Longer queries go in the body of a change, since servers and proxies limit a URL.
 const QUERY_TEXT_BYTES_MAX: usize = 1024;
 
@@ -307,7 +311,12 @@ fn plan_uploads(request: &SaveRequest) -> Result<Vec<PlannedUpload>> {
         }
         _ => None,
     };
-    request.entries.iter().enumerate().filter_map(plan_upload).collect()
+    // Each input is opened, which for many small files takes as long as hashing them.
+    let steps = request.entries.chunks(PLANNED_STEP_LENGTH).zip((0..).step_by(PLANNED_STEP_LENGTH));
+    let plan_step = |(entries, start): (&[SaveEntry], usize)| {
+        (start..).zip(entries).filter_map(plan_upload).collect::<Result<Vec<_>>>()
+    };
+    Ok(map_in_parallel(steps, plan_step)?.into_iter().flatten().collect())
 }
 
 /// Returns one upload for each saved content that entries of `request` name instead of sending it.
@@ -493,6 +502,7 @@ impl Client {
             && fits_in_query(request)
             && options.split_predecessors().1.is_empty()
             && options.merge.is_none()
+            && !self.is_staged(upload).await
         {
             return Ok(vec![self.save_file(commit, upload, progress).await?]);
         }
@@ -517,6 +527,9 @@ impl Client {
             }
             receipts => receipts?,
         };
+        if !uploads.iter().all(PlannedUpload::is_inline) {
+            tokio::task::spawn_blocking(|| Activity::Encoded.notify_observer());
+        }
         let versions = self.commit_change(commit, uploads, receipt_file, receipts).await?;
         receipt_file.remove_file().await;
         Ok(versions)

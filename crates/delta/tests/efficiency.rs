@@ -138,7 +138,8 @@ fn scattered_copies_read_little_of_a_file() {
     encode_delta(&base, &target, &EncodeOptions::default(), &mut delta).unwrap();
     assert!(apply_delta(&delta, &base.0) == target && delta.len() < 20_000, "{}", delta.len());
     let read_bytes = base.1.into_inner();
-    assert!(read_bytes < 20 * MIB, "read_bytes={read_bytes}");
+    // One block of 32 KiB for each copy would take this alone.
+    assert!(read_bytes < 32 * MIB, "read_bytes={read_bytes}");
 }
 
 #[test]

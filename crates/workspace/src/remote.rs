@@ -28,6 +28,7 @@ use deltastore_model::api::{
     PatternsReply, PollRequest, ReleaseRequest,
 };
 use deltastore_model::{ContentHash, ErrorCode, FilePath, VersionId};
+use futures::future::LocalBoxFuture;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
@@ -122,6 +123,13 @@ pub trait Cluster {
         options: &CommitOptions,
         upload_bytes: u64,
     ) -> Result<Vec<SavedVersion>>;
+    async fn stage_before_decision(
+        &self,
+        _request: SaveRequest,
+        _decision: LocalBoxFuture<'static, ()>,
+    ) -> Result<()> {
+        Ok(())
+    }
 
     async fn acquire_locks_once(
         &self,

@@ -12,6 +12,7 @@ mod conflicts;
 mod content_cache;
 mod dead_node;
 mod directories;
+mod early_staging;
 #[cfg(target_os = "linux")]
 mod faults;
 mod history;

@@ -116,6 +116,16 @@ impl DeltaCache {
         self.deltas.lock().get(&(base, target)).cloned()
     }
 
+    /// Returns the plain delta, or else the token delta, which may still be growing.
+    pub(crate) fn find_any_delta(
+        &self,
+        base: ContentHash,
+        target: ContentHash,
+    ) -> Option<RequestBody> {
+        let plain = self.find_delta(base, target).map(RequestBody::from);
+        plain.or_else(|| self.token_deltas.lock().get(&(base, target)).cloned())
+    }
+
     pub(super) fn take_token_delta(
         &self,
         base: ContentHash,

@@ -467,6 +467,27 @@ pub async fn prefetch_locks(depot: &Depot<'_>, locks: HeldLocks) -> Option<LockL
     limit_wait(lists).await.ok().map(|(held, broken)| LockListing { held, broken })
 }
 
+/// Returns the locks on the files `saved_keys`, and the result of `prefetch_locks`. The requests run beside
+/// a save, so they have time to share a few connections.
+pub async fn probe_locks(
+    depot: &Depot<'_>,
+    locks: HeldLocks,
+    saved_keys: Selection,
+) -> (Vec<Lock>, Option<LockListing>) {
+    const REQUEST_COUNT_MAX: usize = 3;
+    let has_locks = !locks.held.is_empty();
+    let selection = saved_keys.add_keys(locks.held.into_keys());
+    let list_broken = has_locks.then(|| depot.cluster.list_locks(depot.prefix.as_str(), true));
+    let (held, broken) = futures::join!(
+        limit_wait(depot.list_locks_concurrently(&selection, REQUEST_COUNT_MAX)),
+        futures::future::OptionFuture::from(list_broken.map(limit_wait)),
+    );
+    let Ok(held) = held else { return (Vec::new(), None) };
+    let saved = held.iter().filter(|((key, _), _)| saved_keys.contains(key));
+    let saved = saved.map(|(_, lock)| lock.clone()).collect();
+    (saved, broken.and_then(Result::ok).map(|broken| LockListing { held, broken }))
+}
+
 async fn fetch_listing(workspace: &Workspace, depot: &Depot<'_>) -> Result<LockListing> {
     // In this order, a lock that is broken meanwhile is in one of the lists.
     let held =

@@ -4,6 +4,7 @@
 //! first, unless it has new files, is large, or was refused and needs to say why.
 
 pub(crate) mod bases;
+mod early_staging;
 pub(crate) mod moves;
 pub(crate) mod parents;
 mod predecessors;
@@ -30,7 +31,7 @@ use crate::commands::executor::permissions::update_permissions;
 use crate::commands::gate::pending_save::{SaveAttempt, settle_pending_save};
 use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::{
-    LockListing, acquire_locks, adopt_locks, check_unlocked, confirm_sent_releases, prefetch_locks,
+    LockListing, acquire_locks, adopt_locks, check_unlocked, confirm_sent_releases, probe_locks,
     recover_locks, settle_listed_locks,
 };
 use crate::commands::lost_versions::contents::mark_named_contents;
@@ -136,13 +137,9 @@ fn start_probe<'a>(
     let (name, depot): (_, &'a Depot<'a>) = (workspace.get_holder_name(), depot);
     let history = probe_history(&workspace.state, depot)?;
     Ok(async move {
-        let (history, listed, listing) =
-            futures::join!(history, depot.list_selected_locks(&keys), prefetch_locks(depot, locks));
-        let own_locks = listed
-            .unwrap_or_default()
-            .into_values()
-            .filter(|lock| *lock.workspace == name)
-            .collect();
+        let (history, (mut own_locks, listing)) =
+            futures::join!(history, probe_locks(depot, locks, keys));
+        own_locks.retain(|lock| *lock.workspace == name);
         Probe { history, own_locks, listing }
     })
 }

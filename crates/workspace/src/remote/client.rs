@@ -19,6 +19,7 @@ use deltastore_model::api::{
 };
 use deltastore_model::{FilePath, VersionId};
 use futures::StreamExt;
+use futures::future::LocalBoxFuture;
 use futures::stream::{self, BoxStream};
 use jiff::Timestamp;
 
@@ -230,6 +231,14 @@ impl Cluster for Connection<'_> {
             deletions.for_each(|entry| cache.remove_signature(&entry.path));
         }
         self.client.save_change_with(request, options, &(self.start_progress)(upload_bytes)).await
+    }
+
+    async fn stage_before_decision(
+        &self,
+        request: SaveRequest,
+        decision: LocalBoxFuture<'static, ()>,
+    ) -> Result<()> {
+        self.client.stage_before_decision(request, decision).await
     }
 
     async fn acquire_locks_once(

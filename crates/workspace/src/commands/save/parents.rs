@@ -7,7 +7,8 @@ use deltastore_model::fold_path;
 
 use crate::commands::executor::commit_files;
 use crate::commands::resolve::merge::{UnsavedMerge, find_unsaved_merge};
-use crate::commands::save::stale::{StaleEdit, find_stale_edits, record_named_edits};
+use crate::commands::save::early_staging::check_while_staging;
+use crate::commands::save::stale::{StaleEdit, record_named_edits};
 use crate::commands::save::{SaveOptions, StalePolicy};
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::paths::list_directories;
@@ -83,7 +84,7 @@ pub async fn choose_parents(
     // A deleted file may have had its parent only from a merge.
     unsaved.retain(WorkingFile::has_unsaved_work);
     let compared = if options.on_stale == StalePolicy::Trust { &[] } else { &unsaved[..] };
-    let stale = find_stale_edits(workspace, depot, compared, &options.loaded_versions).await?;
+    let stale = check_while_staging(workspace, depot, compared, &options.loaded_versions).await?;
     for edit in &stale {
         refuse_stale_edit(depot, unsaved, edit, options.on_stale, report).await?;
     }

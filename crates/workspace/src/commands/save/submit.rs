@@ -14,6 +14,7 @@ use deltastore_model::limits::RELEASE_COUNT_MAX;
 use deltastore_model::{CopySource, ErrorCode, LockRequestId, fold_path};
 use futures::{StreamExt, stream};
 
+use crate::batches::map_batch;
 use crate::commands::branch_merge::pending::{describe_overtaken_merge, is_placeholder};
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::gate::admit_save;
@@ -22,6 +23,7 @@ use crate::commands::save::predecessors::{select_predecessors, split_predecessor
 use crate::commands::save::stale::record_saved_entries;
 use crate::plan::lost_versions::{list_origin_ids, mark_lost_edit};
 use crate::plan::save::{create_copy_source, list_saved_renames};
+use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::{CONCURRENT_REQUEST_COUNT, limit_wait};
 use crate::report::{ChangeKind, Conflict, FileChange, SaveReport};
@@ -29,6 +31,7 @@ use crate::state::file::{FileState, is_conflict};
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::state::sentinels::Sentinel;
 use crate::state::{State, Update, encode_value, setting};
+use crate::working_copy::WorkingCopy;
 use crate::workspace::Workspace;
 
 /// Returns whether each of `entries` is a copy of a content that the cluster has, and so needs no upload.
@@ -50,7 +53,8 @@ async fn find_stored_copies(depot: &Depot<'_>, entries: &[PendingEntry]) -> Vec<
 }
 
 fn create_save_entry(
-    workspace: &Workspace,
+    files: &dyn WorkingCopy,
+    prefix: &Prefix,
     entry: &PendingEntry,
     is_stored_copy: bool,
 ) -> Result<SaveEntry> {
@@ -61,7 +65,7 @@ fn create_save_entry(
         (Some(value), copied_from) => {
             let location = entry.local.as_ref().map_or(&entry.path, |local| &local.location);
             SaveSource::Upload(Upload {
-                input: workspace.files.create_upload_input(location)?,
+                input: files.create_upload_input(location)?,
                 base: entry.origin.clone(),
                 copied_from,
                 expected_hash: Some(value.content.hash),
@@ -69,7 +73,7 @@ fn create_save_entry(
         }
     };
     let attributes = entry.value.map(|value| value.mode.to_attributes()).unwrap_or_default();
-    let path = workspace.prefix.get_server_path(&entry.path)?;
+    let path = prefix.get_server_path(&entry.path)?;
     let (parents, origin) = (entry.get_parents(0).to_vec(), entry.recorded_origin);
     Ok(SaveEntry { path, parents, attributes, source, origin })
 }
@@ -80,7 +84,9 @@ pub async fn create_save_entries(
     pending: &[PendingEntry],
 ) -> Result<Vec<SaveEntry>> {
     let entries = pending.iter().zip(find_stored_copies(depot, pending).await);
-    entries.map(|(entry, is_stored)| create_save_entry(workspace, entry, is_stored)).collect()
+    let (files, prefix) = (&*workspace.files, &workspace.prefix);
+    let create_entry = |(entry, is_stored)| create_save_entry(files, prefix, entry, is_stored);
+    map_batch(entries, create_entry).into_iter().collect()
 }
 
 /// Returns the size of those of `pending` whose `entries` are uploads.
