@@ -158,6 +158,7 @@ impl Backup {
         let (snapshot, is_whole) = self.check_snapshot()?;
         ensure!(is_whole, "a record of the backup is damaged; {DAMAGE_REMEDY}");
         repair_manifest(&self.path, &*self.disk)?;
+        self.repair_system_copy(snapshot.time)?;
         let (mut damaged_ids, mut start, mut key_count) = (BTreeSet::new(), Some(0), 0);
         while start.is_some() {
             let keys = self.take_keys(&mut start)?;

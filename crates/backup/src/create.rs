@@ -384,7 +384,8 @@ impl Backup {
             is_abandoned,
             last_numbers: Some(last_numbers),
         };
-        self.write_system_copy(time, run.remote.client.get_layout().await?.layout.random_id)?;
+        let cluster_id = run.remote.client.get_layout().await?.layout.random_id;
+        self.write_system_copy(time, Some(cluster_id))?;
         write_manifest(&*self.disk, Some(snapshot))?;
         self.disk.remove_if_present(SKIPPED_PAGE_MARK_NAME)?;
         let statistics = self.contents.get_statistics();

@@ -12,6 +12,7 @@ use deltastore_model::{
 use deltastore_runtime::SystemDisk;
 use deltastore_store::{Catalog, CatalogOptions, ContentOptions, ContentStore, ListQuery};
 use jiff::Timestamp;
+use tempfile::TempDir;
 
 use crate::disk::{BackupDisk, SKIPPED_PAGE_MARK_NAME};
 use crate::manifest::{MANIFEST_NAMES, NEW_MANIFEST_NAME, read_manifest, write_manifest};
@@ -32,7 +33,9 @@ pub struct Backup {
     pub(crate) path: PathBuf,
     pub(crate) disk: Arc<BackupDisk>,
     pub(crate) catalog: Catalog,
-    pub(crate) contents: ContentStore,
+    pub(crate) contents: Arc<ContentStore>,
+    /// That of a catalog from `salvage_records`, which is removed with this value.
+    pub(crate) _catalog_directory: Option<TempDir>,
 }
 
 pub(crate) fn get_content_id(entry: &Entry) -> Option<ContentId> {
@@ -70,7 +73,8 @@ impl Backup {
             path: path.into(),
             disk,
             catalog,
-            contents: contents.with_context(describe)?,
+            contents: contents.with_context(describe)?.into(),
+            _catalog_directory: None,
         }))
     }
 
@@ -212,8 +216,8 @@ impl Backup {
         Ok(found)
     }
 
-    /// Returns the saved or shelved version of `path` whose id starts with `id_prefix`.
-    pub fn find_version(&self, path: &FilePath, id_prefix: &str) -> Result<Version> {
+    /// Returns the saved and shelved versions of `path` whose ids start with `id_prefix`.
+    fn search_versions(&self, path: &FilePath, id_prefix: &str) -> Result<Vec<Version>> {
         let mut found = self.search_log(path, id_prefix)?;
         if found.is_empty() {
             // The head of a deleted shelf has no target, so each log is searched.
@@ -221,6 +225,15 @@ impl Backup {
                 found.extend(self.search_log(&heads[0].entry.path, id_prefix)?);
             }
             found.retain(|version| version.entry.get_target().0.get_folded() == path.get_folded());
+        }
+        Ok(found)
+    }
+
+    /// Returns the saved or shelved version of `path` whose id starts with `id_prefix`.
+    pub fn find_version(&self, path: &FilePath, id_prefix: &str) -> Result<Version> {
+        let mut found = self.search_versions(path, id_prefix)?;
+        if found.is_empty() && self.check_snapshot().is_ok_and(|(_, is_whole)| !is_whole) {
+            found = self.salvage_records()?.search_versions(path, id_prefix)?;
         }
         let count = found.len();
         ensure!(count == 1, "the backup has {count} versions of path={path:?} with id={id_prefix}");

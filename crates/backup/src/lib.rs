@@ -9,6 +9,7 @@ mod continuity;
 mod create;
 mod directory;
 mod disk;
+mod later_branches;
 mod later_purges;
 mod local_purges;
 mod lost_numbers;
@@ -16,6 +17,7 @@ mod manifest;
 mod purge;
 mod remote;
 mod restore;
+mod salvage;
 mod system_copy;
 
 pub use check::CheckReport;

@@ -1,6 +1,7 @@
 //! The records of the purges that one machine has made. They can outlive the cluster, so a restore on
 //! that machine knows the purges that its backup lacks.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::Path;
@@ -64,6 +65,7 @@ impl Backup {
         path: &Path,
         snapshot: &Snapshot,
         cluster_id: Option<u32>,
+        unindexed_ids: &BTreeSet<VersionId>,
     ) -> Result<Vec<ChangeRecord>> {
         let bytes = fs::read(path)?;
         let ((scope, records), rest) =
@@ -80,7 +82,7 @@ impl Backup {
             None => is_same_history,
         };
         for id in scope.version_ids.into_iter().filter(|_| applies) {
-            if self.catalog.get_version(id)?.is_some() {
+            if unindexed_ids.contains(&id) || self.catalog.get_version(id)?.is_some() {
                 return Ok(records);
             }
         }
@@ -94,15 +96,18 @@ impl Backup {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
             entries => entries.with_context(|| format!("cannot read directory={directory:?}"))?,
         };
-        let (snapshot, mut versions) = (self.check_snapshot()?.0, Vec::new());
-        let cluster_id = self.read_system_copy()?.map(|copy| copy.cluster_id);
+        let ((snapshot, is_whole), mut versions) = (self.check_snapshot()?, Vec::new());
+        let unindexed_ids =
+            if is_whole { BTreeSet::new() } else { self.list_unindexed_version_ids()? };
+        let cluster_id = self.read_system_copy()?.and_then(|copy| copy.cluster_id);
         for entry in entries {
             let path = entry?.path();
             if path.extension().is_none_or(|extension| extension != FILE_EXTENSION) {
                 continue;
             }
-            let records =
-                self.read_local_purge(&path, &snapshot, cluster_id).with_context(|| {
+            let records = self
+                .read_local_purge(&path, &snapshot, cluster_id, &unindexed_ids)
+                .with_context(|| {
                     format!(
                         "cannot read the purge in file={path:?}; remove it to restore without it"
                     )

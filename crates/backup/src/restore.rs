@@ -349,7 +349,7 @@ impl Backup {
         options: &RestoreOptions,
         report: ReportProgress<'_>,
     ) -> Result<RestoreReport> {
-        let (snapshot, is_whole) = self.check_snapshot()?;
+        let (mut snapshot, is_whole) = self.check_snapshot()?;
         // The stored values, because `check_snapshot` can return the position of this session.
         let stored = read_manifest(&self.path)?.snapshot.context("the backup is incomplete")?;
         let undone_purges = BTreeSet::from_iter(&options.undone_purges);
@@ -367,10 +367,15 @@ impl Backup {
             !(has_lost_system_records && options.keeps_tokens),
             "the backup has lost a record that may be a revocation or a denial; omit --keep-tokens"
         );
-        let purged_ids = self.select_purged_ids(&options.undone_purges)?;
-        let undone_ids = self.resolve_purges(&options.undone_purges)?;
-        let (remote, end) = (Remote { client, backup: self }, snapshot.position.sequence);
-        let (later_purges, later_ids) = self.scan_interrupted_run(end)?;
+        let backup = &if is_whole { self.clone() } else { self.salvage_records()? };
+        if !is_whole {
+            snapshot.position = backup.catalog.get_position();
+            snapshot.log_lengths = backup.list_log_lengths()?;
+        }
+        let purged_ids = backup.select_purged_ids(&options.undone_purges)?;
+        let undone_ids = backup.resolve_purges(&options.undone_purges)?;
+        let (remote, end) = (Remote { client, backup }, snapshot.position.sequence);
+        let (later_purges, later_ids) = backup.scan_interrupted_run(end)?;
         // A copy with other purges sends other contents, so it cannot continue this restore.
         let mut hasher = blake3::Hasher::new();
         hasher.update(&postcard::to_stdvec(&identity)?);
@@ -378,9 +383,9 @@ impl Backup {
             hasher.update(&postcard::to_stdvec(&purge_id)?);
         }
         let id = RestoreId::from(hasher.finalize());
-        let absent_ids = self.list_absent_ids(end, &purged_ids)?;
+        let absent_ids = backup.list_absent_ids(end, &purged_ids)?;
         let mut restore = Restore {
-            backup: self,
+            backup,
             remote,
             omitted_ids: options.undone_purges.iter().copied().collect(),
             snapshot,
@@ -403,7 +408,7 @@ impl Backup {
         let mut uncopied_versions = Vec::new();
         let mut sequences = progress.saturating_sub(CHANGES_PROGRESS)..end;
         let mut sent_logs = BTreeMap::<Partition, SentLog>::new();
-        let mut branches = self.catalog.list_branch_positions()?.into_iter().peekable();
+        let mut branches = backup.catalog.list_branch_positions()?.into_iter().peekable();
         while !sequences.is_empty() {
             while let Some(branch) = branches.next_if(|branch| branch.sequence <= sequences.start) {
                 let sent = sent_logs.entry(branch.partition).or_default();
@@ -411,13 +416,17 @@ impl Backup {
             }
             let mut page =
                 sequences.start..branches.peek().map_or(end, |next| next.sequence.min(end));
-            let versions = self.take_versions(&mut page)?.unwrap_or_default();
+            let versions = backup.take_versions(&mut page)?.unwrap_or_default();
             sequences.start = page.start;
             let mut expected = Vec::new();
             for version @ Version { id, entry, .. } in &versions {
                 match get_content_id(entry).filter(|id| undone_ids.contains(id)) {
-                    Some((key, hash)) if !self.contents.has_record(key, hash)? => uncopied_versions
-                        .push(VersionReference { path: entry.get_target().0.to_string(), id: *id }),
+                    Some((key, hash)) if !backup.contents.has_record(key, hash)? => {
+                        uncopied_versions.push(VersionReference {
+                            path: entry.get_target().0.to_string(),
+                            id: *id,
+                        })
+                    }
                     _ => expected.push(version.clone()),
                 }
             }

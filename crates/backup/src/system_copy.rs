@@ -21,12 +21,18 @@ const FILE_NAME: &str = "system-records.v1";
 pub(crate) struct SystemCopy {
     /// That of its run.
     pub time: Timestamp,
-    /// The `random_id` of the cluster's layout.
-    pub cluster_id: u32,
+    /// The `random_id` of the cluster's layout, unless `repair_system_copy` has written the file.
+    pub cluster_id: Option<u32>,
     /// The requests for a tag's name that another request owns.
     pub refused_ids: BTreeSet<ChangeId>,
     /// Parents first.
     records: Vec<ChangeRecord>,
+}
+
+impl SystemCopy {
+    pub fn list_change_ids(&self) -> Vec<ChangeId> {
+        self.records.iter().map(|record| record.change.get_id()).collect()
+    }
 }
 
 fn get_system_depot() -> String {
@@ -54,7 +60,7 @@ impl Backup {
         Ok(ids.into_values().next())
     }
 
-    pub(crate) fn write_system_copy(&self, time: Timestamp, cluster_id: u32) -> Result<()> {
+    pub(crate) fn write_system_copy(&self, time: Timestamp, cluster_id: Option<u32>) -> Result<()> {
         let heads = self.list_heads(PathPrefix::create_system_prefix("")?)?.into_iter().flatten();
         let mut records = Vec::new();
         for id in BTreeSet::from_iter(heads.map(|head| head.change_id)) {
@@ -90,6 +96,15 @@ impl Backup {
         Ok(intact.map(|(_, rest)| postcard::from_bytes(rest)).transpose()?)
     }
 
+    /// Replaces a damaged file with the records of the whole catalog, whose last run began at `time`.
+    pub(crate) fn repair_system_copy(&self, time: Timestamp) -> Result<()> {
+        if self.path.join(FILE_NAME).try_exists()? && self.read_system_copy()?.is_none() {
+            let written = self.write_system_copy(time, None);
+            written.with_context(|| format!("cannot replace the damaged file={FILE_NAME:?}"))?;
+        }
+        Ok(())
+    }
+
     /// Adds the records that a damaged catalog has lost.
     pub fn recover_system_records(&self) -> Result<()> {
         if self.check_snapshot()?.1 {
@@ -111,8 +126,7 @@ impl Backup {
         copy: Option<&SystemCopy>,
     ) -> Result<bool> {
         if let Some(copy) = copy {
-            let ids = Vec::from_iter(copy.records.iter().map(|record| record.change.get_id()));
-            return Ok(!self.catalog.list_missing_changes(&ids)?.is_empty());
+            return Ok(!self.catalog.list_missing_changes(&copy.list_change_ids())?.is_empty());
         }
         // A release without `last_numbers` also had no access rules.
         let depot = get_system_depot();

@@ -143,6 +143,20 @@ pub enum LogOperation {
     /// Creates a branch, which `site` asked for, and numbers it like a change, unless its destination
     /// is taken. It is the only operation of its entry.
     Branch { branch: Box<Branch>, site: Name, time_us: i64 },
+    /// Like `Branch`, for one whose source has another number after the restore of a damaged backup. It
+    /// keeps its `id`, and so the ids of its inherited versions. No lock prevents it.
+    RestoreBranch { branch: Box<Branch>, id: ChangeId, site: Name, time_us: i64 },
+}
+
+impl LogOperation {
+    /// Returns the branch that this operation creates, its id, and the site that asked for it.
+    pub fn get_branch(&self) -> Option<(&Branch, ChangeId, &Name)> {
+        match self {
+            Self::Branch { branch, site, .. } => Some((branch, branch.compute_id(), site)),
+            Self::RestoreBranch { branch, id, site, .. } => Some((branch, *id, site)),
+            _ => None,
+        }
+    }
 }
 
 /// The unit of agreement. Its postcard encoding is a stored format.
@@ -161,8 +175,8 @@ impl LogEntry {
     }
 
     pub fn get_branch(&self) -> Option<&Branch> {
-        let [LogOperation::Branch { branch, .. }] = &self.operations[..] else { return None };
-        Some(branch)
+        let [operation] = &self.operations[..] else { return None };
+        Some(operation.get_branch()?.0)
     }
 
     /// Returns the changes that this entry numbers.

@@ -18,8 +18,8 @@ pub use blob::{BLOB_MEMORY_BYTES_MAX, Blob, BlobWriter};
 pub use catalog::trees::*;
 pub use catalog::{
     Applied, AppliedEntry, BranchPlan, BranchPosition, BranchRefusal, Catalog, CatalogOptions,
-    ChangeKey, ContentReference, CoveringState, Dependency, FeedOffset, ListQuery, LockCheck,
-    LockQuery, LogPosition, MERGE_PAGE_COUNT, MergeQuery, NumberedMerge, NumberingPlan,
+    ChangeKey, ContentReference, CoveringState, Dependency, FeedOffset, IntactRecord, ListQuery,
+    LockCheck, LockQuery, LogPosition, MERGE_PAGE_COUNT, MergeQuery, NumberedMerge, NumberingPlan,
     NumberingQuery, PreparedChange, Summary, TreeDigests,
 };
 pub use content::{

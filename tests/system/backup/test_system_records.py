@@ -88,3 +88,17 @@ async def test_purge_that_is_rehearsed_on_a_restored_copy_does_not_apply(tmp_pat
         await run_cli(clients[1], "purge", "game/a", "--version", version["id"], "--yes")
         await restore_in_place(production, tmp_path)
         assert await get_status(clients[0], "game/a") == 200
+
+
+async def test_verify_replaces_a_damaged_second_copy(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await run_cli(admin, "group", "add", "early-group", "bob")
+        await run_cli(admin, "backup", "create", tmp_path)
+        expected = await run_cli(admin, "access", "list")
+        flip_bit(tmp_path / "system-records.v1", 40)
+        await run_cli(None, "backup", "verify", tmp_path)
+        (log,) = tmp_path.glob("catalog-*.log")
+        flip_bit(log, log.read_bytes().index(b"early-group"))
+        await restore_in_place(cluster, tmp_path, "--allow-damage", expected_status=1)
+        assert await run_cli(admin, "access", "list") == expected

@@ -51,6 +51,7 @@ impl Request for MeasureLag {
                     | LogOperation::Reserve { time_us, .. }
                     | LogOperation::Unlist { time_us, .. }
                     | LogOperation::Branch { time_us, .. }
+                    | LogOperation::RestoreBranch { time_us, .. }
                     | LogOperation::Lock { time_us, .. }) = *operation;
                     lag_us = now_us.saturating_sub(time_us).max(lag_us);
                 }

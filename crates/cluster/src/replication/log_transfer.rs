@@ -75,7 +75,7 @@ fn count_lookups(operation: &LogOperation) -> usize {
     match operation {
         LogOperation::Lock { request, .. } => request.list_paths().len(),
         // It reads the files and the locks of its destination.
-        LogOperation::Branch { .. } => SHORT_ENTRY_COUNT + 1,
+        LogOperation::Branch { .. } | LogOperation::RestoreBranch { .. } => SHORT_ENTRY_COUNT + 1,
         _ => 1,
     }
 }

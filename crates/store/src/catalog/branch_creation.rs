@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use deltastore_model::limits::PATH_BYTES_MAX;
 use deltastore_model::{
-    Branch, BranchRequest, Error, ErrorCode, Lock, LogHead, Name, NumberedBranch, Partition,
-    PathRange, SourceTree,
+    Branch, BranchRequest, Error, ErrorCode, Lock, LogHead, LogOperation, NumberedBranch,
+    Partition, PathRange, SourceTree,
 };
 use serde::{Deserialize, Serialize};
 
@@ -152,12 +152,14 @@ impl Tables {
 }
 
 impl Transaction<'_> {
-    /// Makes the lookups for an entry with `branch`. Returns `None` if the entry has no effect.
+    /// Makes the lookups for the entry of a branch. Returns `None` if the entry has no effect.
     pub(super) fn prepare_branch(
         &mut self,
         (partition, head): (Partition, LogHead),
-        (branch, site, time_us): (&Branch, &Name, i64),
+        operation: &LogOperation,
+        time_us: i64,
     ) -> Result<Option<PreparedBranch>> {
+        let Some((branch, id, site)) = operation.get_branch() else { return Ok(None) };
         let (tables, depot) = (self.tables, branch.destination.get_depot());
         let (source, SourceTree { number, digest, .. }) =
             (branch.source.get_folded_directory(), &branch.source);
@@ -166,7 +168,11 @@ impl Transaction<'_> {
         let Some(source_row) = source_row.filter(|row| row.digest == *digest) else {
             return Ok(None);
         };
-        if branch.check_directories().is_err() || tables.find_destination_refusal(branch)?.is_some()
+        // A damaged backup may have lost the release of a lock.
+        let ignores_locks = matches!(operation, LogOperation::RestoreBranch { .. });
+        let is_binding = |refusal: BranchRefusal| refusal.is_permanent || !ignores_locks;
+        if branch.check_directories().is_err()
+            || tables.find_destination_refusal(branch)?.is_some_and(is_binding)
         {
             return Ok(None);
         }
@@ -175,7 +181,7 @@ impl Transaction<'_> {
         marker.add_destination(&branch.destination)?;
         marker.into_marks().put_keys(&mut self.batch);
         self.load_depot(depot)?;
-        let (id, site) = (branch.compute_id(), site.clone());
+        let site = site.clone();
         let stored = StoredBranch {
             record: NumberedBranch { branch: branch.clone(), id, number: 0, time_us, site },
             source,

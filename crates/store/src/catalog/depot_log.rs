@@ -152,12 +152,13 @@ impl Writer<'_> {
                         state.unlisted_time_us = state.unlisted_time_us.max(Some(*time_us));
                     }
                 }
-                LogOperation::Branch { branch, site, time_us } => {
+                LogOperation::Branch { branch, time_us, .. }
+                | LogOperation::RestoreBranch { branch, time_us, .. } => {
                     let depot_partition =
                         self.catalog.get_partition(branch.destination.get_depot());
                     if entry.get_branch().is_some() && depot_partition == partition {
                         let log = (partition, entry.compute_head());
-                        new_branch = transaction.prepare_branch(log, (branch, site, *time_us))?;
+                        new_branch = transaction.prepare_branch(log, operation, *time_us)?;
                     }
                 }
                 LogOperation::Lock { request, time_us } => {
