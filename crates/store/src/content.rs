@@ -176,13 +176,23 @@ impl ContentStore {
     }
 
     /// After `NeedsRecovery`: discards what a failed fsync may have lost and rebuilds the index.
-    /// Meanwhile, calls that use the index fail with `Io`.
+    /// Meanwhile, calls that use the index fail with `Io`. While the log still cannot be synced, this
+    /// fails and the synced contents stay readable.
     pub fn recover(&self) -> Result<()> {
         let mut compaction = self.compaction.lock();
+        if self.is_read_only() {
+            // A repetition that fails here interrupts no read.
+            self.storage.log.recover()?;
+        }
         *compaction = Compaction::default();
         let result = self.storage.recover();
         self.caches.clear();
         result.and_then(|()| self.load_damage_marks())
+    }
+
+    /// Returns whether the last `recover` could not sync the log, so that only reads succeed.
+    pub fn is_read_only(&self) -> bool {
+        self.storage.is_read_only()
     }
 
     /// Stores a small value, ordered with the contents in the log.

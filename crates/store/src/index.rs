@@ -145,6 +145,12 @@ impl Index {
         self.reset(true)
     }
 
+    /// Returns to the last checkpoint without any I/O, for a disk that cannot sync.
+    pub fn discard_memtables(&self) {
+        let (maintenance, runs) = (self.maintenance.lock(), self.get_tables().runs.clone());
+        self.reset_state(maintenance.checkpoint, runs);
+    }
+
     /// Removes all entries durably.
     pub fn clear(&self) -> Result<()> {
         self.reset(false)
@@ -163,9 +169,13 @@ impl Index {
         }
         let (log_end, runs) = checkpoint.unwrap_or_default();
         maintenance.checkpoint = log_end;
+        self.reset_state(log_end, runs);
+        Ok(())
+    }
+
+    fn reset_state(&self, log_end: u64, runs: Vec<Arc<Run>>) {
         let tables = Arc::new(Tables { frozen: Vec::new(), runs });
         *self.state.write() = State { tables, log_start: log_end, log_end, ..State::default() };
-        Ok(())
     }
 
     fn get_tables(&self) -> Arc<Tables> {

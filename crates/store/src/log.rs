@@ -177,6 +177,10 @@ impl Log {
         self.writer.lock().failure = Some(cause);
     }
 
+    pub fn accepts_writes(&self) -> bool {
+        self.writer.lock().failure.is_none()
+    }
+
     /// Precedes the removal of attachments, whose records could otherwise return after a crash.
     fn sync_truncation(&self, writer: &Writer) -> Result<()> {
         self.sync_files(std::slice::from_ref(&writer.file), true).map_err(StoreError::NeedsRecovery)

@@ -13,7 +13,8 @@ pub fn replay_log(
 ) -> Result<()> {
     for item in log.scan(index.get_log_end()..u64::MAX).with_long_reads() {
         apply(item?)?;
-        if index.is_memtable_full() {
+        // A flush syncs the log.
+        if index.is_memtable_full() && log.accepts_writes() {
             index.freeze();
             flush_index(log, index)?;
         }

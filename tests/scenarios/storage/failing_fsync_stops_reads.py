@@ -1,11 +1,9 @@
-"""A node whose fsync keeps failing serves no content. 0.4.0 does.
+"""A node whose fsync keeps failing serves no content.
 
 Trigger: the volumes of all three sites are full, and report that at fsync, as NFS and thin volumes do. All sites
 store everything, so they fill together. strace injects ENOSPC into the syncs of the content log; every read of the disks
 succeeds. (If the catalog's syncs fail too, 0.4.0 also refuses the reads.)
 With `--one-node`, only a1's fsync fails (EIO), and its site is cut off.
-Cause: `Storage::recover` (store/src/content/storage.rs) sets `has_failed` also if only `Log::recover`'s sync
-of the truncation has failed, and `exclude_recovery` then refuses every lookup of the index.
 `--control` injects no error. Needs strace.
 """
 

@@ -248,6 +248,12 @@ fn describe_disk(name: &str, phase: &Phase) -> DiskStatus {
         Phase::Failed(cause) => {
             DiskStatus { state: DiskState::Failed, error: Some(cause.clone()), ..status }
         }
+        Phase::Online(disk) if disk.store.is_read_only() => DiskStatus {
+            state: DiskState::Failed,
+            error: Some("fsync of its content log fails, so it serves only reads".into()),
+            content_bytes: disk.store.get_content_bytes(),
+            ..status
+        },
         Phase::Online(disk) => DiskStatus {
             state: if disk.is_full() { DiskState::Full } else { DiskState::Online },
             content_bytes: disk.store.get_content_bytes(),

@@ -60,6 +60,7 @@ impl ContentStore {
     }
 
     fn release_garbage(&self, compaction: &mut Compaction) -> Result<bool> {
+        drop(self.storage.require_writable()?);
         if self.remove_obsolete_attachments()? {
             return Ok(true);
         }

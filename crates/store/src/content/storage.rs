@@ -23,14 +23,24 @@ pub const FILE_PREFIX: &str = "content";
 /// No two stores share an epoch, so an insert never takes over the spool of another store.
 static NEXT_EPOCH: AtomicU64 = AtomicU64::new(0);
 
+/// The result of the last recovery.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum RecoveryState {
+    #[default]
+    Complete,
+    /// The index agrees with the synced part of the log, whose truncation to that part has failed.
+    ReadOnly,
+    /// The index may be ahead of the log or behind it.
+    Failed,
+}
+
 pub struct Storage {
     pub log: Log,
     pub index: Index,
     /// Held over an append and its index write, so that the index sees records in log order.
     writer: Mutex<()>,
-    /// Write-locked by `recover`, during which the index shows an old state. Holds whether the last
-    /// recovery has failed, after which the index may be ahead of the log or behind it.
-    recovery: RwLock<bool>,
+    /// Write-locked by `recover`, during which the index shows an old state.
+    recovery: RwLock<RecoveryState>,
     /// Replaced by `recover`, which can reuse addresses.
     epoch: AtomicU64,
     pub totals: Mutex<Totals>,
@@ -80,26 +90,51 @@ impl Storage {
     }
 
     pub fn recover(&self) -> Result<()> {
-        let mut has_failed = self.recovery.write();
+        let mut state = self.recovery.write();
         self.epoch.store(NEXT_EPOCH.fetch_add(1, Ordering::Relaxed), Ordering::SeqCst);
         self.has_new_garbage.store(true, Ordering::SeqCst);
-        let result = self.log.recover().and_then(|()| self.index.recover());
-        let result = result.and_then(|()| self.update_index());
-        *has_failed = result.is_err();
+        // The log ends at its synced part even if this fails.
+        let log_result = self.log.recover();
+        let index_result = if log_result.is_ok() {
+            self.index.recover()
+        } else {
+            self.index.discard_memtables();
+            Ok(())
+        };
+        let index_result = index_result.and_then(|()| self.update_index());
+        *state = match (&log_result, &index_result) {
+            (Ok(()), Ok(())) => RecoveryState::Complete,
+            (Err(_), Ok(())) => RecoveryState::ReadOnly,
+            (_, Err(_)) => RecoveryState::Failed,
+        };
+        let result = log_result.and(index_result);
         // Every checkpoint, removal and acknowledgement syncs the log first.
         result.inspect_err(|error| self.log.refuse_writes(format!("the recovery failed: {error}")))
     }
 
     /// Fails instead of waiting for a recovery, because a rebuild of the index can take minutes.
-    pub fn exclude_recovery(&self) -> Result<RwLockReadGuard<'_, bool>> {
-        let has_failed = self.recovery.try_read().ok_or_else(|| {
+    pub fn exclude_recovery(&self) -> Result<RwLockReadGuard<'_, RecoveryState>> {
+        let state = self.recovery.try_read().ok_or_else(|| {
             let message = "the content store is recovering";
             StoreError::Io(std::io::Error::new(std::io::ErrorKind::ResourceBusy, message))
         })?;
-        if *has_failed {
+        if *state == RecoveryState::Failed {
             return Err(StoreError::NeedsRecovery("the last recovery failed".into()));
         }
-        Ok(has_failed)
+        Ok(state)
+    }
+
+    /// Like `exclude_recovery`, for an operation that changes the log or the index.
+    pub fn require_writable(&self) -> Result<RwLockReadGuard<'_, RecoveryState>> {
+        let state = self.exclude_recovery()?;
+        if *state == RecoveryState::ReadOnly {
+            return Err(StoreError::NeedsRecovery("the log cannot be synced".into()));
+        }
+        Ok(state)
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.recovery.try_read().is_some_and(|state| *state == RecoveryState::ReadOnly)
     }
 
     pub fn get_epoch(&self) -> u64 {
@@ -209,7 +244,7 @@ impl Storage {
     }
 
     pub fn lock_writer(&self) -> Result<Writer<'_>> {
-        let _recovery = self.exclude_recovery()?;
+        let _recovery = self.require_writable()?;
         Ok(Writer { storage: self, _guard: self.writer.lock(), _recovery })
     }
 }
@@ -245,7 +280,7 @@ pub fn read_key_values(index: &Index, key: StorageKey) -> Result<Vec<(ContentId,
 pub struct Writer<'a> {
     storage: &'a Storage,
     _guard: MutexGuard<'a, ()>,
-    _recovery: RwLockReadGuard<'a, bool>,
+    _recovery: RwLockReadGuard<'a, RecoveryState>,
 }
 
 impl Writer<'_> {

@@ -149,3 +149,27 @@ fn erasure_includes_a_file_whose_removal_has_failed() {
         }
     }
 }
+
+#[test]
+fn store_whose_syncs_keep_failing_serves_its_synced_contents() {
+    let versions = create_history(1, 20_000, 4);
+    let (synced, unsynced) = versions.split_at(3);
+    let mut store = create_store(synced);
+    store.insert_raw(Some(&synced[2]), &unsynced[0]);
+    store.disk.fail_syncs(u32::MAX);
+    assert!(store.sync().is_err());
+    for _ in 0..2 {
+        assert!(store.recover().is_err() && store.is_read_only());
+        assert!(store.insert(create_raw_request(KEY, None, b"new")).is_err());
+        let _ = (store.maintain(), store.write_checkpoint());
+        store.assert_readable(KEY, synced);
+        assert!(!store.has_record(KEY, compute_hash(&unsynced[0])).unwrap());
+        assert_eq!(store.list_damaged(10), []);
+    }
+    store.disk.fail_syncs(0);
+    store.recover().unwrap();
+    store.insert_raw(Some(&synced[2]), &unsynced[0]);
+    store.sync().unwrap();
+    store.crash_and_reopen();
+    store.assert_readable(KEY, &versions);
+}
