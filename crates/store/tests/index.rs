@@ -243,3 +243,21 @@ fn start_on_a_full_disk_releases_the_parity_until_there_is_space() {
     index.scrub(0, u64::MAX).unwrap();
     assert!(disk.get_used_bytes() >= used_bytes + 10_000);
 }
+
+#[test]
+fn flush_waits_while_it_would_take_most_of_the_free_space() {
+    let disk = MemoryDisk::new(0);
+    let ((log, index), mut batch) = (open_store(&disk, 0), IndexBatch::default());
+    (0..100_u8).for_each(|key| batch.put(&[key], &[key; 1000]));
+    index.write(batch, log.append(&[]).unwrap().end);
+    index.freeze();
+    log.sync().unwrap();
+    let used_bytes = disk.get_used_bytes();
+    disk.set_capacity(Some(used_bytes + 150_000));
+    flush_index(&log, &index).unwrap();
+    assert_eq!((disk.get_used_bytes(), index.get_checkpoint()), (used_bytes, 0));
+    assert_eq!(index.get(&[7]).unwrap().as_deref(), Some(&[7; 1000][..]));
+    disk.set_capacity(Some(used_bytes + 300_000));
+    flush_index(&log, &index).unwrap();
+    assert_eq!(index.get_checkpoint(), log.get_end());
+}

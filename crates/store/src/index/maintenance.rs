@@ -86,7 +86,9 @@ impl Index {
             .iter()
             .enumerate()
             .filter_map(|(index, frozen)| Some((index, frozen.log_end?)));
-        if let Some((index, log_end)) = checkpoints.next_back() {
+        if let Some((index, log_end)) = checkpoints.next_back()
+            && has_space_to_flush(&maintenance.files, &tables.frozen[index..])?
+        {
             self.flush_memtables(maintenance, &tables.frozen[index..], log_end, log)?;
             return Ok(true);
         }
@@ -247,8 +249,17 @@ fn update_parity(disk: &dyn Disk, run: &Run, log_end: u64) {
     }
 }
 
-/// A merge that would fill the disk waits, so that appends keep the space.
+/// A flush or a merge that would fill the disk waits, so that appends keep the space.
+fn has_space_for_run(files: &IndexFiles, run_bytes: u64) -> Result<bool> {
+    Ok(files.disk.get_free_bytes()? / 2 >= run_bytes)
+}
+
+/// A run is about as long as its memtables, or shorter.
+fn has_space_to_flush(files: &IndexFiles, inputs: &[Arc<FrozenMemtable>]) -> Result<bool> {
+    let memory_bytes = inputs.iter().map(|frozen| frozen.memtable.get_memory_bytes() as u64);
+    has_space_for_run(files, memory_bytes.sum())
+}
+
 fn has_space_to_merge(files: &IndexFiles, inputs: &[Arc<Run>]) -> Result<bool> {
-    let input_bytes: u64 = inputs.iter().map(|run| run.info.get_file_bytes()).sum();
-    Ok(files.disk.get_free_bytes()? / 2 >= input_bytes)
+    has_space_for_run(files, inputs.iter().map(|run| run.info.get_file_bytes()).sum())
 }

@@ -388,6 +388,7 @@ impl Tables {
         self.index.freeze();
         let end = self.index.get_log_end();
         while self.index.maintain(&self.log)? && self.index.get_checkpoint() < end {}
-        Ok(())
+        // A flush waits for free space.
+        if self.index.get_checkpoint() < end { Err(StoreError::Full) } else { Ok(()) }
     }
 }
