@@ -90,9 +90,13 @@ FIXED_BUGS = [
     "farms/mount_errors_wait_for_each_other",
     "farms/proxy_read_waits_for_paused_node",
     "operator/cluster_upgrade_waits_for_running_lost_site",
+    "operator/damaged_restore_drops_later_branches",
     "operator/damaged_restore_gives_tag_to_refused_request",
+    "operator/damaged_restore_uses_interrupted_run",
     "operator/interrupted_backup_drops_tag_of_complete_run",
+    "operator/replication_lag_restarts_from_zero",
     "review/systemd_unit_refuses_mincore",
+    "storage/failing_fsync_stops_reads",
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
@@ -104,10 +108,6 @@ OPEN_BUGS = [
     "cut_off_site_misses_purge_or_revocation --token",
     "farms/parallel_large_reads_give_eio_on_slow_disk",
     "farms/proxy_page_keeps_old_stamp",
-    "operator/damaged_restore_drops_later_branches",
-    "operator/damaged_restore_uses_interrupted_run",
-    "operator/replication_lag_restarts_from_zero",
-    "storage/failing_fsync_stops_reads",
     "storage/cut_off_node_fails_locks_of_healthy_site",
 ]
 # Their set-up must win a race. One that has lost it has shown nothing, and is repeated.

@@ -175,6 +175,9 @@ impl Worker for FetchReviewWorker {
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
         let DamageRepair { audit, missing, .. } = &*self.damage;
+        if self.damage.get_requeue_count() == 0 && !audit.is_pending() {
+            missing.end_review();
+        }
         if !missing.list_failing(self.failure_count).is_empty() {
             // Those that were queued later would otherwise wait for the next, doubled count.
             self.damage.requeue_from_catalog(&missing.list_failing(REVIEW_FAILURE_COUNT));

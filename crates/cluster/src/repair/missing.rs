@@ -52,6 +52,8 @@ struct Item {
     /// The partition and id of the parent, whose hash is looked up when the item is fetched.
     parent: Option<(deltastore_model::Partition, VersionId)>,
     queue_time: Instant,
+    /// When the content was first queued, which a review of the queue does not change.
+    missing_time: Instant,
     due_time: Instant,
     failure_count: u32,
     /// After a fetch that found the node full: the free space that another one waits for.
@@ -80,6 +82,8 @@ struct Queue {
     /// Those that have items or a batch in progress, by index.
     shards: BTreeMap<usize, Shard>,
     ids: BTreeSet<ContentId>,
+    /// The number and the `missing_time` of each content that a review has removed, and that may return.
+    reviewed: BTreeMap<ContentId, (u64, Instant)>,
     next_number: u64,
     risks: Option<Arc<Risks>>,
 }
@@ -111,12 +115,14 @@ impl MissingContents {
             *self.busy_since.lock() = Some((now, self.fetched_count.load(Ordering::Relaxed)));
         }
         if queue.ids.insert(name.get_id()) {
-            let (number, due_time) = (queue.next_number, now + INITIAL_DELAY);
+            let (reviewed, due_time) = (queue.reviewed.remove(&name.get_id()), now + INITIAL_DELAY);
+            let (number, missing_time) = reviewed.unwrap_or((queue.next_number, now));
             queue.next_number += 1;
             let item = Item {
                 name,
                 parent,
                 queue_time: now,
+                missing_time,
                 due_time,
                 failure_count: 0,
                 free_bytes_min: 0,
@@ -129,14 +135,22 @@ impl MissingContents {
         }
     }
 
+    /// Those that are added again before `end_review` keep their age.
     pub(super) fn remove_contents(&self, ids: &BTreeSet<ContentId>) {
-        let mut queue = self.queue.lock();
+        let queue = &mut *self.queue.lock();
         queue.ids.retain(|id| !ids.contains(id));
         queue.shards.retain(|_, shard| {
-            shard.items.retain(|_, item| !ids.contains(&item.name.get_id()));
+            let removed = shard.items.extract_if(.., |_, item| ids.contains(&item.name.get_id()));
+            queue.reviewed.extend(
+                removed.map(|(number, item)| (item.name.get_id(), (number, item.missing_time))),
+            );
             shard.cost_bytes = shard.items.values().map(Item::compute_cost).sum();
             shard.is_fetching || !shard.items.is_empty()
         });
+    }
+
+    pub(super) fn end_review(&self) {
+        self.queue.lock().reviewed.clear();
     }
 
     /// Returns the contents whose fetch has failed at least `failure_count` times, and not for space.
@@ -179,7 +193,7 @@ impl MissingContents {
     }
 
     pub fn get_oldest_age(&self) -> Duration {
-        let get_age = |shard: &Shard| Some(shard.items.first_key_value()?.1.queue_time.elapsed());
+        let get_age = |shard: &Shard| Some(shard.items.first_key_value()?.1.missing_time.elapsed());
         self.queue.lock().shards.values().filter_map(get_age).max().unwrap_or_default()
     }
 
@@ -445,6 +459,26 @@ mod tests {
     use deltastore_model::Content;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn content_that_returns_after_a_review_keeps_its_age() {
+        let missing = MissingContents::default();
+        let [old, new] = [1, 2].map(|byte| ContentName {
+            key: StorageKey([0; 8]),
+            content: Content { hash: ContentHash([byte; _]), size: 0 },
+            parent: None,
+        });
+        missing.add_content(old, None);
+        sleep(Duration::from_secs(40)).await;
+        missing.add_content(new, None);
+        missing.remove_contents(&[old.get_id()].into());
+        missing.add_content(old, None);
+        assert_eq!(missing.get_oldest_age(), Duration::from_secs(40));
+        missing.remove_contents(&[old.get_id()].into());
+        missing.end_review();
+        missing.add_content(old, None);
+        assert_eq!(missing.get_oldest_age(), Duration::ZERO);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn batches_are_of_the_costliest_lane_that_is_due_and_has_none_in_progress() {
