@@ -22,4 +22,4 @@ The new check failed on the first versions of the fix:
 | 417 | A content was handed off to the node that had its stripe. | A slot's owner never gets its stripes. Where the owner changes, as in a drain or a rebalance, the lag becomes the uptime. |
 
 Reading their traces also showed that a content which changed its node before it had a stripe escaped the lag of both parity nodes. The first now waits until the owner's copy is covered.
-A restart or a new epoch in that moment still lets the lag be too short by one interval, which the check allows.
+A restart or a new epoch in that moment needed [a further fix](handed-off-content-is-covered-early.md).

@@ -157,8 +157,8 @@ define_components! {
             settings.inventory_page_length;
         deferred_rebuilds: DeferredRebuilds = [executor, rpc, store];
         damage: DamageRepair = [executor, store, missing, audit, terms, follower];
-        parity_source: ParitySource = [executor, store, missing, audit, holder, follower];
         parity: ParityStores = [executor, store, purged], settings.get_parity_interval();
+        parity_source: ParitySource = [executor, store, missing, audit, holder, follower, parity];
         parity_decoder: ParityDecoder = [rpc, parity];
 
         // Saves, and the operations of operators.

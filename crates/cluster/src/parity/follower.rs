@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::assignment::{has_parity, is_assigned};
 use super::coverage::{Coverage, Remainder};
+use super::covered_time::GapConfirmation;
 use super::source::{
     ChangeCursor, ListEncodingChanges, ListEncodings, PAGE_LENGTH, Page, find_source, list_pages,
 };
@@ -44,6 +45,10 @@ struct Progress {
     cursor: Option<ChangeCursor>,
     /// Whether `slots` has had every slot that differed, since the last loss of stripes.
     is_compared: bool,
+    /// Whether changes have been missed or reduced to their slots since the source was last drained.
+    has_gap: bool,
+    /// A bound of the source's `reconciled_time`, as of the last poll.
+    reconciled_time: Option<Instant>,
     queue: VecDeque<ContentId>,
     deferred: BTreeSet<ContentId>,
     /// For each content that was deferred when the source was last drained, a time before its change.
@@ -60,17 +65,21 @@ impl Progress {
     /// The changes of a journal go first: they are the likeliest to exist at only two sites.
     fn queue_changes(&mut self, ids: impl IntoIterator<Item = ContentId>) {
         for id in ids {
-            match self.queue.len() < QUEUE_LENGTH_MAX {
-                true => self.queue.push_front(id),
-                false => drop(self.slots.insert(id.0.get_slot())),
+            if self.queue.len() < QUEUE_LENGTH_MAX {
+                self.queue.push_front(id);
+            } else {
+                self.slots.insert(id.0.get_slot());
+                self.has_gap = true;
             }
         }
     }
 
     fn defer_content(&mut self, id: ContentId) {
-        match self.deferred.len() < DEFERRED_COUNT_MAX {
-            true => drop(self.deferred.insert(id)),
-            false => drop(self.deferred_slots.insert(id.0.get_slot())),
+        if self.deferred.len() < DEFERRED_COUNT_MAX {
+            self.deferred.insert(id);
+        } else {
+            self.deferred_slots.insert(id.0.get_slot());
+            self.has_gap = true;
         }
     }
 
@@ -151,6 +160,8 @@ pub(crate) struct ParityWorker {
     /// The last such time after which every source was drained, under `compared_state`.
     #[new(default)]
     drained_time: Option<Instant>,
+    #[new(default)]
+    confirmation: GapConfirmation,
 }
 
 impl ParityWorker {
@@ -161,6 +172,7 @@ impl ParityWorker {
         progress: &mut Progress,
     ) -> Outcome<()> {
         let (mut summaries, mut cursor) = ((!progress.is_compared).then(Vec::new), None);
+        let (start_time, mut reconciled_age) = (Instant::now(), Some(Duration::ZERO));
         if let Some(peer) = find_source(view, node) {
             let request = ListEncodingChanges {
                 parity_node: self.rpc.name.clone(),
@@ -169,8 +181,11 @@ impl ParityWorker {
             };
             let changes = self.rpc.call_peer(view, &peer, request).await?;
             progress.queue_changes(changes.ids);
+            progress.has_gap |= changes.has_gap;
             (summaries, cursor) = (changes.summaries, Some(changes.cursor));
+            reconciled_age = changes.reconciled_age;
         }
+        progress.reconciled_time = reconciled_age.and_then(|age| start_time.checked_sub(age));
         if let Some(summaries) = summaries {
             let node = node.clone();
             let compare = move |stores: &ParityStores| compare_summaries(stores, &node, summaries);
@@ -286,6 +301,17 @@ impl ParityWorker {
         failure.map_or(Ok(()), Err)
     }
 
+    /// Records that the sources are reconciled through `time`, and returns the time that is covered.
+    fn confirm_time(&mut self, time: Instant) -> Option<Instant> {
+        *self.stores.reconciled_time.lock() = Some(time);
+        let (mut site_time, mut has_gap) = (Some(time), false);
+        for progress in self.sources.values_mut() {
+            site_time = site_time.min(progress.reconciled_time);
+            has_gap |= std::mem::take(&mut progress.has_gap);
+        }
+        self.confirmation.confirm_time(time, site_time, has_gap)
+    }
+
     fn read_state(&self, view: &View) -> (u64, u64, u64) {
         (view.get_epoch(), self.holder.get_incarnation(), self.stores.compute_loss_digest())
     }
@@ -329,7 +355,12 @@ impl Worker for ParityWorker {
             let purged_count = self.stores.count_purged_stripes();
             if self.compared_state != state {
                 self.drained_time = None;
-                self.sources.values_mut().for_each(|progress| progress.change_times.clear());
+                self.confirmation.discard_candidate();
+                for progress in self.sources.values_mut() {
+                    progress.change_times.clear();
+                    // A journal was read for the slots of the earlier assignment only.
+                    progress.has_gap = true;
+                }
             }
             if (self.compared_state, self.purged_stripes.0) != (state, purged_count) {
                 (self.compared_state, self.purged_stripes) =
@@ -354,7 +385,9 @@ impl Worker for ParityWorker {
             if let Some(time) =
                 self.sources.values_mut().map(update).min().unwrap_or(Some(poll_time))
             {
-                self.stores.set_covered_time(view, time, loss_digest);
+                if let Some(covered_time) = self.confirm_time(time) {
+                    self.stores.set_covered_time(view, covered_time, loss_digest);
+                }
                 let (purged_count, count_time) = self.purged_stripes;
                 if time >= count_time {
                     self.stores.recovered_stripe_count.store(purged_count, Ordering::SeqCst);

@@ -10,6 +10,7 @@
 
 mod assignment;
 mod coverage;
+mod covered_time;
 mod decoder;
 mod edits;
 mod follower;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_model::{Content, ContentHash, Name, NodeState};
@@ -12,6 +13,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::assignment::is_assigned;
+use super::stores::ParityStores;
 use crate::audit::Audit;
 use crate::content::{ContentId, Holder};
 use crate::disks::ContentDisks;
@@ -39,6 +41,10 @@ pub(crate) struct EncodingChanges {
     pub(super) ids: BTreeSet<ContentId>,
     /// Those of all assigned slots, if `ids` may be incomplete.
     pub(super) summaries: Option<Vec<(u16, SlotSummary)>>,
+    /// Whether the journals lack changes since the cursor of the request.
+    pub(super) has_gap: bool,
+    /// That of the source's own work as a parity node; see `covered_time`.
+    pub(super) reconciled_age: Option<Duration>,
 }
 
 /// Returns what has changed in the slots that are assigned to `parity_node`.
@@ -194,6 +200,7 @@ pub(crate) struct ParitySource {
     audit: Arc<Audit>,
     holder: Arc<Holder>,
     follower: Arc<Follower>,
+    stores: Arc<ParityStores>,
 }
 
 impl ParitySource {
@@ -212,8 +219,7 @@ impl ParitySource {
             |slot| is_assigned(view.get_site(), &view.name, slot, &request.parity_node);
         let previous = request.after.as_ref().filter(|after| after.incarnation == incarnation);
         let (mut ids, mut sequences) = (BTreeSet::new(), Vec::new());
-        let mut needs_summaries =
-            request.needs_summaries || previous.is_none_or(|after| after.has_damage);
+        let mut has_gap = previous.is_none();
         let has_damage = set.disks.iter().any(|disk| disk.store.awaits_repair());
         for (index, disk) in set.disks.iter().enumerate() {
             let known = disk.store.get_change_range();
@@ -222,10 +228,12 @@ impl ParitySource {
             let default_start = if request.after.is_some() { known.start } else { known.end };
             let start = previous.and_then(|after| after.sequences.get(index).copied());
             let changes = disk.store.list_changes(start.unwrap_or(default_start)..known.end);
-            needs_summaries |= changes.is_none();
+            has_gap |= changes.is_none();
             ids.extend(changes.into_iter().flatten().filter(|id| is_selected(id.0.get_slot())));
             sequences.push(known.end);
         }
+        let needs_summaries =
+            request.needs_summaries || has_gap || previous.is_some_and(|after| after.has_damage);
         let summaries = needs_summaries.then(|| set.summarize_slots()).transpose()?;
         let summaries = summaries.map(|summaries| {
             summaries.into_iter().filter(|(slot, _)| is_selected(*slot)).collect()
@@ -235,6 +243,8 @@ impl ParitySource {
             cursor: ChangeCursor { incarnation, sequences, has_damage },
             ids,
             summaries,
+            has_gap,
+            reconciled_age: self.stores.get_reconciled_age(),
         })
     }
 

@@ -43,6 +43,9 @@ pub(crate) struct ParityStores {
     pub(super) interval: Option<Duration>,
     #[new(default)]
     coverage: Mutex<Option<CoveredTime>>,
+    /// The time through which this node has reconciled all changes that its sources have named.
+    #[new(default)]
+    pub(super) reconciled_time: Mutex<Option<Instant>>,
     /// The result of `count_purged_stripes` whose other members are all covered again.
     #[new(default)]
     pub(super) recovered_stripe_count: AtomicU64,
@@ -66,6 +69,14 @@ impl ParityStores {
         self.interval.filter(|_| has_parity(view.get_site()))?;
         let time = self.get_covered_time(view).filter(|_| self.uninformed_nodes.lock().is_empty());
         Some(time.unwrap_or(self.start_time).elapsed())
+    }
+
+    /// A node that keeps no parity has nothing to reconcile.
+    pub(super) fn get_reconciled_age(&self) -> Option<Duration> {
+        match self.interval {
+            Some(_) => self.reconciled_time.lock().map(|time| time.elapsed()),
+            None => Some(Duration::ZERO),
+        }
     }
 
     /// Returns whether a purge may have left contents uncovered that are older than the lag. The lag

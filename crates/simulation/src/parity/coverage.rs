@@ -139,10 +139,7 @@ impl World {
             }));
         let has_new_claim =
             state.decoded_ids.len() < state.store_times.len() && covered_time > state.check_time;
-        if restarts != state.restarts {
-            // No journal then shows a content that has changed its node before it had a stripe.
-            state.store_times.retain(|id, _| state.decoded_ids.contains(id));
-        } else if counters == state.counters && !has_new_claim {
+        if restarts == state.restarts && counters == state.counters && !has_new_claim {
             return;
         }
         let stores = Vec::from_iter(machines.iter().map(|machine| machine.open_durable_contents()));

@@ -29,15 +29,20 @@ async fn crash_nodes(machines: &[Arc<Machine>]) {
     sleep_ms(2000).await;
 }
 
+/// Returns the indexes of the files that `owner` owns at site a.
+fn iterate_owned_indexes(world: &World, owner: &Machine) -> impl Iterator<Item = usize> {
+    let layout = world.get_layout();
+    (0..).filter(move |index| {
+        let path = FilePath::parse(&format!("depot/file{index}")).unwrap();
+        layout.sites[0].get_owner(path.compute_storage_key()).name == owner.name
+    })
+}
+
 /// Gives `owner` stripes with few members, and fills those during its outage with pieces that its
 /// fallback holders then hand off. Returns the earlier versions, and the block that keeps the stripes
 /// from following.
 async fn hand_off_stripe_members(world: &World, owner: &Machine) -> (Vec<Version>, Block) {
-    let layout = world.get_layout();
-    let mut indexes = (0..).filter(|index| {
-        let path = FilePath::parse(&format!("depot/file{index}")).unwrap();
-        layout.sites[0].get_owner(path.compute_storage_key()).name == owner.name
-    });
+    let mut indexes = iterate_owned_indexes(world, owner);
     let mut save_owned_files = async || {
         let mut versions = Vec::new();
         for index in indexes.by_ref().take(12) {
@@ -121,6 +126,39 @@ fn handed_off_members_are_released_once_their_stripes_have_followed() {
             machine.disk.mount().sync_directory().unwrap();
         }
         assert_eq!(count_attachments(), 0);
+    });
+}
+
+#[test]
+fn restarted_parity_node_does_not_report_a_handed_off_content_without_a_stripe_as_covered() {
+    check_covered_scenario(&[3, 1], async |world| {
+        let block_polls = |name: &'static str| {
+            world.block_messages(move |message| {
+                message.request_kind == LIST_ENCODING_CHANGES
+                    && !message.is_reply
+                    && *message.sender.name == *name
+            })
+        };
+        let (owner, parity_node) = (world.get_machine("a1"), world.get_machine("a3"));
+        let handoff_block = world.block_messages(|message| message.request_kind == ACCEPT_HANDOFF);
+        let parity_block = block_polls("a3");
+        owner.switch_off();
+        for index in iterate_owned_indexes(world, &owner).take(24) {
+            save_content(world, index, None, &draw_bytes(3000)).await;
+        }
+        // The owner's repair would fetch the contents too.
+        let fetch_block = world.block_messages(|message| message.request_kind == EXPORT_CONTENTS);
+        owner.switch_on();
+        sleep_ms(MINUTE_MS).await;
+        // Once the owner has them, a2 is to cover some of the contents that it holds.
+        let holder_block = block_polls("a2");
+        drop((handoff_block, fetch_block));
+        world.wait_until_settled().await;
+        parity_node.disk.close_handles();
+        drop(parity_block);
+        sleep_ms(MINUTE_MS).await;
+        drop(holder_block);
+        world.wait_until_covered().await;
     });
 }
 
