@@ -27,5 +27,5 @@ An attempt with `standard-load` gave no figure, because both commits exceeded a 
 - One run of the independent check at 634860e5, at a load above 100, had 138,691 replies and no loss or wrong content. It reported 60 violations: 50 of parity's lag, 6 of [locks](../bugs/depot-log/cut-off-node-fails-locks.md), and 4 that the tester put down to the checker.
 - `deltastore-bench faults` timed out once in a recovery at a load of 145, and passed in both runs on an idle machine.
 - A browser test failed once, because it read the previous view. It now waits for its own.
-- `test_erased_node_and_lost_disk_are_rebuilt_without_the_wan` failed in one of five runs: parity decoded 10,504,339 of a lost disk's 12,602,036 bytes. The cause is unknown, and may be a gap in parity. The test is unchanged.
+- `test_erased_node_and_lost_disk_are_rebuilt_without_the_wan` failed in one of five runs: parity decoded 10,504,339 of a lost disk's 12,602,036 bytes. The cause was [a copy that was never handed off](../bugs/storage/cancelled-insert-is-never-handed-off.md).
 - A test of the proxy failed once, because its write went to the second URL. By reading, the proxy suspected the first; the test now repeats until a write passes the link.

@@ -141,6 +141,9 @@ impl Handoff {
     async fn hand_off_slots(self: &Arc<Self>) {
         let view = &self.rpc.get_view();
         let state = Some((view.get_epoch(), self.holder.get_incarnation()));
+        if !self.foreign_slots.read_journals(&self.store.get_set(), view) {
+            *self.scanned.lock() = None;
+        }
         if *self.scanned.lock() != state {
             self.full_delays.lock().clear();
             let view = view.clone();

@@ -77,6 +77,24 @@ fn slow_owner_hedges_its_own_upload_once_earlier_uploads_have_paid_for_it() {
 }
 
 #[test]
+fn fallback_hands_off_the_copy_of_its_own_hedged_request_that_has_lost() {
+    let configure = |settings: &mut Settings| {
+        (settings.hedge_cost, settings.inline_bytes_max) = (0, 4 << 20);
+    };
+    check_configured_scenario(&[3, 1], configure, async |world| {
+        let holders = list_holders(world, "a");
+        holders[0].set_job_delay(JOB_DELAY / 4);
+        holders[1].set_job_delay(JOB_DELAY);
+        retry_save(world, &holders[1].name, &create_intent(world, None, draw_bytes(1 << 20))).await;
+        holders.iter().for_each(|holder| holder.set_job_delay(Duration::ZERO));
+        sleep_ms(5000).await;
+        world.wait_until_settled().await;
+        let status = holders[1].get_status().unwrap();
+        assert_eq!((status.content_bytes, status.handoff_count), (0, 1));
+    });
+}
+
+#[test]
 fn only_uploads_of_up_to_4_mib_are_hedged() {
     let configure = |settings: &mut Settings| {
         (settings.hedge_cost, settings.inline_bytes_max) = (0, 8 << 20);
