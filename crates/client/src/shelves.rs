@@ -81,8 +81,21 @@ impl Client {
     /// Returns the shelved contents of `path`, also those of deleted shelves, oldest first. It needs the
     /// admin right.
     pub async fn list_shelved_versions(&self, path: &FilePath) -> Result<Vec<Version>> {
+        let path = Some(path.to_string());
+        self.query_shelved_versions(ShelvedVersionsQuery { path, prefix: None, cursor: None }).await
+    }
+
+    /// Returns the contents under `prefix` of the shelves that are deleted. It needs the admin right.
+    pub async fn list_deleted_shelf_versions(&self, prefix: &str) -> Result<Vec<Version>> {
+        let query = ShelvedVersionsQuery { path: None, prefix: Some(prefix.into()), cursor: None };
+        let mut versions = self.query_shelved_versions(query).await?;
+        versions.retain(|version| version.shelf.as_ref().is_some_and(|shelf| shelf.deleted));
+        Ok(versions)
+    }
+
+    async fn query_shelved_versions(&self, query: ShelvedVersionsQuery) -> Result<Vec<Version>> {
         restart_on_expiry(|| async {
-            let mut query = ShelvedVersionsQuery { path: path.to_string(), cursor: None };
+            let mut query = query.clone();
             let mut versions = Vec::new();
             loop {
                 let page: ShelvedVersionsReply =

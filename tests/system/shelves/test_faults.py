@@ -150,3 +150,15 @@ async def test_unshelve_completes_chains_of_renames_that_a_failure_has_left_in_p
         await bob.run_command("unshelve", name)
         assert bob.read_files() == ann.read_files()
         assert await bob.list_unsaved_changes() == await ann.list_unsaved_changes()
+
+
+async def test_verify_checks_the_contents_of_a_deleted_shelf(tmp_path):
+    async with open_dev() as cluster:
+        admin, ann = cluster.nodes[0].client, await join_project(cluster.nodes[0], tmp_path, "ann")
+        ann.write_files({"draft": b"shelved"})
+        await ann.run_command("shelf", "delete", await ann.shelve_files())
+        await admin.save_file("other/file", b"saved")
+        await cluster.wait_until_converged()
+        for prefix, expected_count in (([], 4), (["other/"], 2)):
+            report = await run_cli(admin, "verify", *prefix)
+            assert (report["verified_count"], report["failures"]) == (expected_count, [])

@@ -231,7 +231,8 @@ pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<Ex
     let prefix = locate_path(prefix, &client).await?;
     let mut report = VerifyReport::default();
     // This comes first, because a damaged catalog would fail the other checks until its repair.
-    if prefix.is_empty() && client.get_grant().await?.admin {
+    let is_admin = client.get_grant().await?.admin;
+    if prefix.is_empty() && is_admin {
         let results = client.verify_catalogs().await?;
         results.into_iter().for_each(|result| report.add_catalog_result(result));
     }
@@ -257,6 +258,15 @@ pub async fn verify_prefix(prefix: &str, context: &Context) -> anyhow::Result<Ex
         .buffered(CONCURRENT_FILE_COUNT);
     while let Some(results) = checks.try_next().await? {
         results.into_iter().for_each(|result| report.add_result(result));
+    }
+    // A backup copies these too, and only an admin can list them.
+    if is_admin {
+        let versions = client.list_deleted_shelf_versions(&prefix).await?;
+        let results = verify_versions(&client, &versions).await?;
+        for (result, version) in results.into_iter().zip(&versions) {
+            let path = format!("{} in a deleted shelf", version.path);
+            report.add_result(VerifyResult { path, ..result });
+        }
     }
     let tags = if prefix.is_empty() { client.list_tags().await? } else { Vec::new() };
     let mut checks =

@@ -93,11 +93,14 @@ pub struct ShelfReply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ShelvedVersionsQuery {
-    pub path: String,
+    /// Selects the versions of one file.
+    pub path: Option<String>,
+    /// Selects those of the files with this prefix.
+    pub prefix: Option<String>,
     pub cursor: Option<String>,
 }
 
-/// The shelved contents of one path, also those of deleted shelves. Only a null `next_cursor` ends them.
+/// The shelved contents of a path or a prefix, also those of deleted shelves. Only a null `next_cursor` ends them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ShelvedVersionsReply {
     pub versions: Vec<VersionDocument>,

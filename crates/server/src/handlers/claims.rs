@@ -46,10 +46,11 @@ async fn check_unshelved(node: &Node, path: &FilePath) -> Result<()> {
         (entry.content)
             .is_some_and(|c| c.size > 0 && !node.is_purged(entry.storage_key, Some(c.hash)))
     };
+    let is_selected = |target: &FilePath| target.get_folded() == path.get_folded();
     let mut cursor = None;
     loop {
         let versions;
-        (versions, cursor) = find_shelved_versions(node, path, cursor).await?;
+        (versions, cursor) = find_shelved_versions(node, is_selected, cursor).await?;
         if versions.iter().any(|version| is_readable(&version.entry)) {
             return Err(create_request_error(format!(
                 "nothing was purged, because path={path:?} has shelved versions, which this client \

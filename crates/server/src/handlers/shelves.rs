@@ -356,10 +356,10 @@ pub async fn delete_shelf(call: &mut Call) -> HandlerResult {
     Ok(create_empty_response())
 }
 
-/// Returns the versions of `path` with a content in one page of all shelves, and the next cursor.
+/// Returns the versions with a content and a selected target in one page of all shelves, and the next cursor.
 pub async fn find_shelved_versions(
     node: &Node,
-    path: &FilePath,
+    is_selected: impl Fn(&FilePath) -> bool,
     cursor: Option<String>,
 ) -> Result<(Vec<Version>, Option<String>)> {
     let prefix = PathPrefix::create_shelf_prefix(None);
@@ -368,7 +368,7 @@ pub async fn find_shelved_versions(
     let shelves: Vec<_> = shelves.buffered(LOOKUP_CONCURRENCY).try_collect().await?;
     let versions =
         shelves.into_iter().map(|shelf| shelf.first).filter(|Version { entry, .. }| {
-            entry.content.is_some() && entry.get_target().0.get_folded() == path.get_folded()
+            entry.content.is_some() && is_selected(entry.get_target().0)
         });
     Ok((versions.collect(), next_cursor))
 }
@@ -377,9 +377,15 @@ pub async fn find_shelved_versions(
 pub async fn list_shelved_versions(call: &mut Call) -> HandlerResult {
     let query: ShelvedVersionsQuery = call.parse_query()?;
     reserve_page(call, Some(PAGE_ENTRY_COUNT_MAX))?;
-    let (node, path) = (&call.service.node, FilePath::parse(&query.path)?);
+    let (node, path) =
+        (&call.service.node, query.path.as_deref().map(FilePath::parse).transpose()?);
+    let prefix = PathPrefix::parse(query.prefix.as_deref().unwrap_or_default())?;
+    let is_selected = |target: &FilePath| {
+        prefix.matches(target)
+            && path.as_ref().is_none_or(|path| path.get_folded() == target.get_folded())
+    };
     let cursor = call.open_cursor(query.cursor.as_deref())?;
-    let (versions, next_cursor) = find_shelved_versions(node, &path, cursor).await?;
+    let (versions, next_cursor) = find_shelved_versions(node, is_selected, cursor).await?;
     let viewer = Viewer::create_unrestricted(&call.service);
     let mut versions =
         Vec::from_iter(versions.into_iter().map(|version| viewer.describe_version(version)));
