@@ -34,6 +34,8 @@ const CONTROL_NODE_COUNT: usize = 3;
 const PROBE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A node that has replied within this time is not suspected on the report of another.
 const REPORT_AGE_MAX: Duration = Duration::from_secs(2);
+/// How long a node counts as slow after the last reply that said so.
+const SLOWNESS_DURATION: Duration = Duration::from_secs(2);
 const PROBE_TARGET: &str = "/healthz";
 /// The reads, and the other requests, that await one node's reply. Each needs a connection, so
 /// without a limit every delay of the node would be followed by a burst of handshakes.
@@ -47,6 +49,8 @@ struct Liveness {
     silence_time: Option<Instant>,
     is_suspect: bool,
     is_probing: bool,
+    /// When a reply last named the node as slow.
+    slowness_time: Option<Instant>,
     /// The time that the last `Retry-After` of a gateway named.
     retry_time: Option<Instant>,
 }
@@ -119,6 +123,15 @@ impl Endpoint {
         if !self.has_replied_within(REPORT_AGE_MAX) {
             self.record_failure();
         }
+    }
+
+    pub fn record_slowness(&self) {
+        self.liveness.lock().slowness_time = Some(Instant::now());
+    }
+
+    /// Returns whether the site has lately moved the node's work to others, although it answers.
+    pub fn is_slow(&self) -> bool {
+        self.liveness.lock().slowness_time.is_some_and(|time| time.elapsed() < SLOWNESS_DURATION)
     }
 
     pub fn record_retry_after(&self, delay: Duration) {

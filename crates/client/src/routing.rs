@@ -128,7 +128,7 @@ impl Topology {
         site.and_then(|site| site.nodes.element_offset(site.get_owner(key))).unwrap_or(0)
     }
 
-    /// Returns every known node, the best for `route` first.
+    /// Returns every known node, the best for `route` first. A slow node follows its equivalents.
     pub fn rank_endpoints(&self, route: Route<'_>) -> Vec<Arc<Endpoint>> {
         let Some(site) = &self.site else { return self.seeds.clone() };
         let rotate = |mut nodes: Vec<_>, rotation: usize| {
@@ -147,14 +147,25 @@ impl Topology {
             }
             Route::SharedRange(key, index) => rotate(site.get_holders(key), index),
         };
-        let nodes = preferred.into_iter().chain(rotate(site.nodes.iter().collect(), self.rotation));
+        let is_slow = |node: &&NodeEntry| {
+            let index = site.nodes.element_offset(node);
+            index
+                .and_then(|index| self.endpoints[index].as_ref())
+                .is_some_and(|node| node.is_slow())
+        };
+        let groups = [preferred, rotate(site.nodes.iter().collect(), self.rotation)];
+        let nodes = groups.into_iter().flat_map(|mut nodes| {
+            nodes.sort_by_cached_key(is_slow);
+            nodes
+        });
         let mut is_ranked = vec![false; site.nodes.len()];
         let mut ranked: Vec<Arc<Endpoint>> = nodes
             .filter_map(|node| site.nodes.element_offset(node))
             .filter(|&index| !std::mem::replace(&mut is_ranked[index], true))
             .filter_map(|index| self.endpoints[index].clone())
             .collect();
-        let is_connected = |node: &Arc<Endpoint>| node.has_replied_within(POOL_IDLE_TIMEOUT);
+        let is_connected =
+            |node: &Arc<Endpoint>| node.has_replied_within(POOL_IDLE_TIMEOUT) && !node.is_slow();
         if matches!(route, Route::OpenConnection(_))
             && let Some(index) = ranked.iter().position(is_connected)
         {
@@ -211,5 +222,25 @@ mod tests {
         assert_eq!(rank_urls(Route::Content(key))[..2], [&expected[0], "https://proxy.test"]);
         topology.rank_endpoints(Route::Content(key))[3].record_reply(true);
         assert_eq!(rank_urls(Route::OpenConnection(key))[0], expected[2]);
+    }
+
+    #[test]
+    fn slow_node_follows_the_other_holders_and_replicas() {
+        let layout = Layout::new(vec![create_site("a"), create_site("b")]).unwrap();
+        let key = StorageKey([7; 8]);
+        for (route, count) in [(Route::OpenConnection(key), 5), (Route::Catalog("assets"), 3)] {
+            let seeds = Topology::new(&["https://b1.test".into()], None).unwrap();
+            let reply = LayoutReply { name: "b1".into(), site: "b".into(), layout: layout.clone() };
+            let topology = seeds.with_layout(reply, Duration::ZERO).unwrap();
+            let rank_urls = || {
+                Vec::from_iter(topology.rank_endpoints(route).iter().map(|node| node.url.clone()))
+            };
+            let mut expected = rank_urls();
+            let first = topology.rank_endpoints(route).remove(0);
+            first.record_reply(true);
+            first.record_slowness();
+            expected[..count].rotate_left(1);
+            assert_eq!(rank_urls(), expected);
+        }
     }
 }

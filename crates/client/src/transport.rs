@@ -437,11 +437,15 @@ impl Transport {
         {
             self.forks.record_id(id);
         }
-        if let Some(Ok(names)) = head.headers.get(header::UNREACHABLE).map(HeaderValue::to_str) {
-            let nodes = self.connections.nodes.read();
-            let endpoints = names.split(',').filter_map(|name| nodes.get(name.trim()));
-            endpoints.for_each(|endpoint| endpoint.record_unreachable());
-        }
+        let record_nodes = |header_name, record: fn(&Endpoint)| {
+            if let Some(Ok(names)) = head.headers.get(header_name).map(HeaderValue::to_str) {
+                let nodes = self.connections.nodes.read();
+                let endpoints = names.split(',').filter_map(|name| nodes.get(name.trim()));
+                endpoints.for_each(|endpoint| record(endpoint));
+            }
+        };
+        record_nodes(header::UNREACHABLE, Endpoint::record_unreachable);
+        record_nodes(header::SLOW, Endpoint::record_slowness);
         let response = Response {
             status: head.status,
             retry_after: head.headers.get(RETRY_AFTER).and_then(parse_retry_after),

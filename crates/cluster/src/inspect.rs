@@ -93,7 +93,7 @@ impl Inspector {
     pub async fn list_contents(&self, key: StorageKey) -> Result<Vec<ContentInfo>> {
         let view = self.rpc.get_view();
         let list = |peer| self.rpc.call_peer(&view, &peer, ListContents(key));
-        Ok(self.rpc.try_in_order(view.get_holders(view.get_site(), key), list).await?)
+        Ok(self.rpc.try_in_order(view.get_assigned_holders(view.get_site(), key), list).await?)
     }
 
     pub async fn inspect_keys(&self, keys: BTreeSet<StorageKey>) -> Inspection {

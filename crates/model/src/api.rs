@@ -78,6 +78,8 @@ pub mod header {
     pub const FORK: &str = "deltastore-fork";
     /// In a reply: the comma-separated nodes of the site that do not answer the replying node.
     pub const UNREACHABLE: &str = "deltastore-unreachable";
+    /// In a reply: the comma-separated nodes of the site whose work others have taken over for now.
+    pub const SLOW: &str = "deltastore-slow";
     /// In a read with any value, asks for the reply's `READS.PURGES`. Tokens with an equal value get
     /// the same lookups and numbered tree pages, and `PURGES` changes with each purge.
     pub const READ_SCOPE: &str = "deltastore-read-scope";

@@ -305,11 +305,16 @@ impl Service {
             let value = id.to_string().try_into().expect("a fork id is ASCII");
             response.headers_mut().insert(header::FORK, value);
         }
-        if let Ok(response) = &mut result
-            && let names @ [_, ..] = &self.node.list_silent_nodes()[..]
-            && let Ok(value) = names.join(",").try_into()
-        {
-            response.headers_mut().insert(header::UNREACHABLE, value);
+        for (header_name, names) in [
+            (header::UNREACHABLE, self.node.list_silent_nodes()),
+            (header::SLOW, self.node.list_avoided_nodes()),
+        ] {
+            if let Ok(response) = &mut result
+                && !names.is_empty()
+                && let Ok(value) = names.join(",").try_into()
+            {
+                response.headers_mut().insert(header_name, value);
+            }
         }
         result
     }

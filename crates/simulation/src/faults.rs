@@ -21,6 +21,8 @@ enum Fault {
     CrashInWrite,
     Kill,
     Pause,
+    /// Delays the jobs and syncs of a node that still answers pings.
+    SlowJobs,
     WrongClock,
     FullDisk,
     FailedSync,
@@ -29,9 +31,20 @@ enum Fault {
     HeldMessages,
 }
 
-const FAULTS: [Fault; 9] = {
+const FAULTS: [Fault; 10] = {
     use Fault::*;
-    [PowerCut, CrashInWrite, Kill, Pause, WrongClock, FullDisk, FailedSync, Partition, HeldMessages]
+    [
+        PowerCut,
+        CrashInWrite,
+        Kill,
+        Pause,
+        SlowJobs,
+        WrongClock,
+        FullDisk,
+        FailedSync,
+        Partition,
+        HeldMessages,
+    ]
 };
 
 pub(crate) fn draw_duration() -> Duration {
@@ -161,6 +174,12 @@ async fn inject_at_machine(machine: &Machine, fault: Fault, duration: Duration) 
             process.set_paused(true);
             sleep(duration).await;
             process.set_paused(false);
+        }
+        Fault::SlowJobs => {
+            count_event("slow nodes");
+            machine.set_job_delay(draw_ms(100..1500));
+            sleep(duration).await;
+            machine.set_job_delay(Duration::ZERO);
         }
         Fault::FullDisk => {
             count_event("full disks");

@@ -1,17 +1,19 @@
 //! An owner that has returned lacks what its first fallback holder stored meanwhile. Until repair has
 //! brought that, readers go on to the fallback holder, and a save promotes the missing links of its base
 //! from there, as from a spare copy. See `journal/decisions/returning-node.md`.
+//!
+//! A fallback holder that acts for a slow owner gets the links that its spare copy lacks in the same way.
 
 use std::sync::Arc;
 
-use deltastore_model::ContentHash;
+use deltastore_model::{Content, ContentHash};
 use deltastore_store::ContentStore;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::export::Exporter;
 use super::fetch::Fetcher;
-use super::name::ContentId;
+use super::name::{ContentId, ContentName};
 use super::spare_receiver::SpareLink;
 use super::spare_sender::ChainLinks;
 use crate::disks::ContentDisks;
@@ -63,16 +65,21 @@ impl Request for ExportLink {
 }
 
 impl Fetcher {
-    /// Returns the first fallback holder and its chain, if it has a content that this node owns and lacks.
+    /// Returns another holder and its chain, if that has a content that this node lacks: the first
+    /// fallback holder if this node is the owner, and a slow owner if this node is that fallback holder.
     pub(super) async fn find_fallback_chain(
         &self,
         id: ContentId,
     ) -> Option<(Arc<Peer>, ChainLinks)> {
         let view = &self.rpc.get_view();
-        if self.holder.has_readable_content(id) || !view.is_owner(id.0) {
+        if self.holder.has_readable_content(id) {
             return None;
         }
-        let peer = view.get_holders(view.get_site(), id.0).into_iter().nth(1)?;
+        let peer = match &view.get_assigned_holders(view.get_site(), id.0)[..] {
+            [owner, fallback, ..] if owner.is_self => fallback.clone(),
+            [owner, fallback, ..] if fallback.is_self && owner.is_slow() => owner.clone(),
+            _ => return None,
+        };
         let links = self.rpc.call_unless_silent(view, &peer, ListLinks(id)).await.ok()?;
         Some((peer, links))
     }
@@ -93,6 +100,12 @@ impl Fetcher {
 
     async fn copy_fallback_links(self: &Arc<Self>, id @ (key, _): ContentId) -> Outcome<()> {
         let Some((peer, links)) = self.find_fallback_chain(id).await else { return Ok(()) };
+        let is_readable = |&&(hash, _): &&_| self.holder.has_readable_content((key, hash));
+        if let Some(&(hash, _)) = links.iter().rfind(is_readable) {
+            let size = links.iter().map(|(_, stored_bytes)| stored_bytes).sum();
+            let content = Content { hash, size };
+            self.holder.run_promotion(ContentName { key, content, parent: None }).await;
+        }
         let (base, missing) = self.holder.split_held_links(key, &links);
         let view = &self.rpc.get_view();
         let fetch_link = |(hash, stored_bytes): (ContentHash, u64)| {
@@ -111,7 +124,9 @@ impl Fetcher {
             if links.iter().any(|&(hash, _)| fetcher.purged.contains((key, hash))) {
                 return Err(Failure::Absent);
             }
-            fetcher.holder.insert_links(key, base, fetched.into_iter().map(Ok))
+            let outcome = fetcher.holder.insert_links(key, base, fetched.into_iter().map(Ok));
+            fetcher.holder.schedule_handoff(key);
+            outcome
         };
         self.executor.run_queued_job(self, byte_count, insert).await
     }

@@ -33,7 +33,7 @@ pub(super) type ChainLinks = Vec<(ContentHash, u64)>;
 
 /// Returns the node that keeps the spare copies of `key`, if this node owns it.
 pub(super) fn find_fallback(view: &View, key: StorageKey) -> Option<Arc<Peer>> {
-    match &view.get_holders(view.get_site(), key)[..] {
+    match &view.get_assigned_holders(view.get_site(), key)[..] {
         [owner, fallback, ..] if owner.is_self => Some(fallback.clone()),
         _ => None,
     }

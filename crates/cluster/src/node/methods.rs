@@ -37,6 +37,11 @@ impl Node {
         self.rpc.get_view().list_silent_nodes()
     }
 
+    /// Returns the nodes of this site whose contents clients should save and read at another holder.
+    pub fn list_avoided_nodes(&self) -> Vec<Name> {
+        self.rpc.get_view().list_avoided_nodes()
+    }
+
     /// Returns whether this node has capacity for a request that another node may be answering, and
     /// that takes about `call_count` calls.
     pub fn admit_hedge(&self, call_count: u32) -> bool {

@@ -219,7 +219,9 @@ impl Handoff {
         if owner.is_self {
             return Ok(());
         }
-        if owner.get_health() != Health::Healthy {
+        // The next saves of the key will come to this node too.
+        let is_acting = view.get_holders(view.get_site(), key)[0].is_self;
+        if owner.get_health() != Health::Healthy || is_acting {
             return Err(Failure::Absent);
         }
         let set = self.store.get_set();

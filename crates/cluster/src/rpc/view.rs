@@ -145,6 +145,11 @@ impl View {
         if 2 * names.len() <= self.local_peers.len() { names } else { Vec::new() }
     }
 
+    pub fn list_avoided_nodes(&self) -> Vec<Name> {
+        let peers = self.local_peers.iter().filter(|peer| self.is_avoided(peer));
+        peers.map(|peer| peer.name.clone()).collect()
+    }
+
     /// Returns whether `peer` is slow, and its site is not overloaded, so that others can do its work.
     pub fn is_avoided(&self, peer: &Peer) -> bool {
         peer.is_slow()
@@ -200,10 +205,30 @@ impl View {
         partitions
     }
 
-    /// Returns the owner of `key` at `site` and its first fallback holders.
-    pub fn get_holders(&self, site: &Site, key: StorageKey) -> Peers {
+    /// Returns the owner of `key` at `site` and its first fallback holders, whatever their state.
+    pub fn get_assigned_holders(&self, site: &Site, key: StorageKey) -> Peers {
         let holders = site.get_holders(key).into_iter().take(HOLDER_COUNT);
         holders.map(|node| self.get_peer(node)).collect()
+    }
+
+    /// Like `get_assigned_holders`, in the order in which a request tries them: a slow owner may follow
+    /// its first fallback holder.
+    pub fn get_holders(&self, site: &Site, key: StorageKey) -> Peers {
+        let nodes = self.rank_holders(site, key).into_iter().take(HOLDER_COUNT);
+        nodes.map(|node| self.get_peer(node)).collect()
+    }
+
+    fn rank_holders<'a>(&self, site: &'a Site, key: StorageKey) -> Vec<&'a NodeEntry> {
+        let mut nodes = site.get_holders(key);
+        if let [owner, fallback, ..] = nodes[..]
+            && self.is_avoided(&self.get_peer(owner))
+            && let fallback = self.get_peer(fallback)
+            && !fallback.is_slow()
+            && !fallback.is_silent()
+        {
+            nodes.swap(0, 1);
+        }
+        nodes
     }
 
     /// Returns the first holder of `key` at `site` that is not silent.
@@ -221,7 +246,10 @@ impl View {
         let mut ranked = Vec::new();
         for site in self.get_source_sites() {
             let draining = site.nodes.iter().filter(|node| node.state == NodeState::Draining);
-            let mut nodes = site.get_holders(key);
+            // A fallback holder that lacks the content would cost a remote reader a round trip.
+            let is_local = std::ptr::eq(site, self.get_site());
+            let mut nodes =
+                if is_local { self.rank_holders(site, key) } else { site.get_holders(key) };
             let unlikely = nodes.split_off(nodes.len().min(HOLDER_COUNT));
             nodes.extend(draining);
             let likely_count = nodes.len();

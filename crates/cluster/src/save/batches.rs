@@ -125,6 +125,9 @@ pub(super) async fn store_batch(
 ) -> Vec<Option<(ContentName, Receipt)>> {
     let (view, upload_count) = (&rpc.get_view(), uploads.len());
     let owner = view.get_peer(view.get_site().get_owner(uploads[0].key));
+    if view.is_avoided(&owner) {
+        return vec![None; upload_count];
+    }
     match rpc.call_holder(view, &owner, 0, StoreBatch { partition, uploads }).await {
         Ok((receipt, names)) if names.len() == upload_count => {
             names.into_iter().map(|name| Some((name?, receipt.clone()))).collect()
@@ -203,7 +206,7 @@ impl Replicate {
     }
 }
 
-/// Returns `None` for a single request, and if the batch fails or its holder is silent.
+/// Returns `None` for a single request, and if the batch fails or its holder is silent or avoided.
 async fn try_batch(
     rpc: &Arc<Rpc>,
     (view, site): (&Arc<View>, &Site),
@@ -212,6 +215,9 @@ async fn try_batch(
     let [first, _, ..] = requests else { return None };
     let encodings = requests.iter().map(Replicate::get_inline_encoding).collect::<Option<_>>()?;
     let owner = view.get_peer(site.get_owner(first.name.key));
+    if view.is_avoided(&owner) {
+        return None;
+    }
     let size = requests.iter().map(|request| request.name.content.size).sum();
     let batch = ReplicateBatch { partition: first.partition, encodings };
     rpc.call_holder(view, &owner, size, batch).await.ok()

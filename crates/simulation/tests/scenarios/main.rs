@@ -22,6 +22,7 @@ mod returning_owner;
 mod round_trips;
 mod slow_holders;
 mod slow_nodes;
+mod slow_owner;
 mod spares;
 mod support;
 
