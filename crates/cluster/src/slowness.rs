@@ -8,7 +8,7 @@ use deltastore_model::Name;
 use deltastore_scheduler::JobClass;
 use derive_new::new;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 
 use crate::executor::Executor;
 use crate::rpc::{Outcome, Request, Rpc, View};
@@ -17,8 +17,14 @@ use crate::worker::{Worker, WorkerState};
 /// The value of `LatenessMeter::get_lateness` at which a node is slow.
 const LATENESS_MAX: Duration = Duration::from_millis(400);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
-/// A node without work cannot tell whether it is still slow. So the period doubles whenever the node is
-/// late again within `RELAPSE_INTERVAL` of the last one's end.
+/// A node probes its cores if a sample is this late.
+const TIMER_DELAY_MAX: Duration = Duration::from_millis(40);
+/// A slow node also probes them this long before its period ends, unless it has had no lateness for
+/// `PROBED_DURATION_MAX`. Its fallback holders make no handoff meanwhile.
+const PROBE_LEAD: Duration = Duration::from_millis(500);
+const PROBED_DURATION_MAX: Duration = Duration::from_secs(60);
+/// A node without requests may not notice that it is still slow. So the period doubles whenever the node
+/// is late again within `RELAPSE_INTERVAL` of the last one's end.
 const PERIOD_MIN: Duration = Duration::from_secs(2);
 const PERIOD_MAX: Duration = Duration::from_secs(16);
 const RELAPSE_INTERVAL: Duration = Duration::from_secs(4);
@@ -59,6 +65,10 @@ impl LastPeriod {
         self.0 = Some((now + period, period));
         Some(period)
     }
+
+    fn get_remaining_time(&self) -> Duration {
+        self.0.map_or(Duration::ZERO, |(end_time, _)| end_time - Instant::now())
+    }
 }
 
 #[derive(new)]
@@ -67,6 +77,34 @@ pub(crate) struct SlownessWorker {
     rpc: Arc<Rpc>,
     #[new(default)]
     last_period: LastPeriod,
+    /// The time by which the last sleep was too long.
+    #[new(default)]
+    timer_delay: Duration,
+    /// Until when the period is renewed after a failed probe alone.
+    #[new(default)]
+    probing_end_time: Option<Instant>,
+}
+
+impl SlownessWorker {
+    /// Returns whether to start or renew a period.
+    async fn detect_slowness(&mut self) -> bool {
+        let (executor, remaining_time) = (&self.executor, self.last_period.get_remaining_time());
+        if executor.lateness.get_lateness() >= LATENESS_MAX
+            || (self.timer_delay >= TIMER_DELAY_MAX
+                && remaining_time.is_zero()
+                && executor.probe_cores().await)
+        {
+            self.probing_end_time = Some(Instant::now() + PROBED_DURATION_MAX);
+            return true;
+        }
+        if remaining_time > PROBE_LEAD {
+            return false;
+        }
+        let is_starved = self.probing_end_time.is_some_and(|time| Instant::now() < time)
+            && executor.probe_cores().await;
+        self.probing_end_time.take_if(|_| !is_starved);
+        is_starved
+    }
 }
 
 impl Worker for SlownessWorker {
@@ -74,11 +112,11 @@ impl Worker for SlownessWorker {
     const CLASS: JobClass = JobClass::Read;
 
     async fn run_step(&mut self) -> Outcome<WorkerState> {
-        let lateness = self.executor.lateness.get_lateness();
-        if lateness >= LATENESS_MAX
+        if self.detect_slowness().await
             && let Some(period) = self.last_period.record_lateness()
         {
-            tracing::debug!(?lateness, ?period, "this node is slow");
+            let (lateness, timer_delay) = (self.executor.lateness.get_lateness(), self.timer_delay);
+            tracing::debug!(target: "phases", ?lateness, ?timer_delay, ?period, "this node is slow");
             let view = self.rpc.get_view();
             for peer in view.get_source_sites().flat_map(|site| view.get_site_peers(site)) {
                 let request = AnnounceSlowness { node: view.name.clone(), period };
@@ -86,12 +124,20 @@ impl Worker for SlownessWorker {
                 self.executor.spawn_task(async move { drop(call.await) });
             }
         }
+        let view = self.rpc.get_view();
+        let is_avoided = view.find_peer(&view.name).is_some_and(|own| view.is_avoided(&own));
+        self.executor.lateness.set_avoided(is_avoided);
         Ok(WorkerState::Idle)
     }
 
     async fn wait_for_work(&mut self) {
-        self.executor.lateness.wait_for_operation().await;
-        sleep(SAMPLE_INTERVAL).await;
+        let lateness = &self.executor.lateness;
+        if self.last_period.get_remaining_time().is_zero() && !lateness.is_avoided() {
+            lateness.wait_for_operation().await;
+        }
+        let sample_time = Instant::now() + SAMPLE_INTERVAL;
+        sleep_until(sample_time).await;
+        self.timer_delay = sample_time.elapsed();
     }
 }
 

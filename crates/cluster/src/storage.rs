@@ -278,7 +278,7 @@ impl<S: Store> Storage<S> {
         let (sender, receiver) = oneshot::channel();
         let was_syncing = {
             let mut queue = self.queue.lock();
-            queue.waiters.push((sender, self.executor.lateness.begin_operation()));
+            queue.waiters.push((sender, self.executor.lateness.begin_sync()));
             std::mem::replace(&mut queue.is_syncing, true)
         };
         if !was_syncing {

@@ -9,9 +9,10 @@ use deltastore_runtime::Host;
 use deltastore_runtime::progress::ProgressRelay;
 use deltastore_scheduler::{JobClass, JobContext, Phase, run_serially};
 use derive_new::new;
-use tokio::sync::{SemaphorePermit, oneshot};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Semaphore, SemaphorePermit, oneshot};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::core_probe::lacks_cores;
 use super::job_queue::{JobQueues, SaveStep, run_with_permit};
 use super::lateness::LatenessMeter;
 use super::throttle::{DutyCycle, THROTTLED_BYTES_MAX, Throttle, run_yielding};
@@ -23,6 +24,8 @@ const STEP_LOOKUP_COUNT: usize = 512;
 const SHORT_LOOKUP_COUNT: usize = 64;
 /// A throttled step that takes longer releases its permit, since it may wait for a hung disk.
 const STEP_TIMEOUT: Duration = Duration::from_secs(2);
+/// How often a background job that waits on a slow node checks whether that has recovered.
+const SLOWNESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A host discards a task or a job only while the process stops; a panic in one aborts it.
 async fn receive_result<T>(receiver: oneshot::Receiver<T>) -> T {
@@ -40,6 +43,9 @@ pub(crate) struct Executor {
     job_queues: JobQueues,
     #[new(default)]
     pub lateness: LatenessMeter,
+    /// A background job on a content holds it while this node is avoided.
+    #[new(value = "Semaphore::new(1)")]
+    serial_permit: Semaphore,
     /// A content disk may hang, and must not take the async threads with it.
     #[new(default)]
     has_content_disks: AtomicBool,
@@ -183,14 +189,38 @@ impl Executor {
         self.run_job(target, self.is_short_content(size), run).await
     }
 
-    /// Like `run_queued_job`, but repair of a small content gives way to requests.
+    /// Returns whether other programs or machines have taken most cores. A simulation has none.
+    pub async fn probe_cores(&self) -> bool {
+        self.has_threads() && self.run_blocking(lacks_cores).await
+    }
+
+    /// Returns `None` as soon as this node is not avoided.
+    async fn acquire_serial_permit(&self) -> Option<SemaphorePermit<'_>> {
+        let mut acquire = pin!(self.serial_permit.acquire());
+        while self.lateness.is_avoided() {
+            if let Ok(permit) = timeout(SLOWNESS_POLL_INTERVAL, &mut acquire).await {
+                return permit.ok();
+            }
+        }
+        None
+    }
+
+    /// Like `run_queued_job`, but repair of a small content gives way to requests. On an avoided node,
+    /// all background jobs share one thread, since more would take its few cores from the async threads.
     pub async fn run_content_job<C: Send + Sync + 'static, T: Send + 'static>(
         &self,
         target: &Arc<C>,
         size: u64,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        if JobContext::get_current_class().is_request() || size > THROTTLED_BYTES_MAX {
+        if JobContext::get_current_class().is_request() {
+            return self.run_queued_job(target, size, job).await;
+        }
+        let permit = self.acquire_serial_permit().await;
+        let is_serial = permit.is_some();
+        let job =
+            move |target: &C| if is_serial { run_serially(|| job(target)) } else { job(target) };
+        if size > THROTTLED_BYTES_MAX {
             self.run_queued_job(target, size, job).await
         } else {
             self.run_repair_step(target, &self.throttle.content, job).await
@@ -281,7 +311,7 @@ impl Executor {
         let mut step =
             std::pin::pin!(self.run_job(target, false, |target| run_yielding(|| job(target))));
         let (result, wait) = loop {
-            match tokio::time::timeout(STEP_TIMEOUT, &mut step).await {
+            match timeout(STEP_TIMEOUT, &mut step).await {
                 Ok(output) => break output,
                 Err(_) => drop(permit.take()),
             }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use deltastore_scheduler::JobContext;
@@ -28,6 +29,8 @@ struct Operations {
 pub(crate) struct LatenessMeter {
     operations: Arc<Mutex<Operations>>,
     start: Notify,
+    /// The last value of `View::is_avoided` for this node.
+    is_avoided: AtomicBool,
 }
 
 /// An operation in progress, which ends when this is dropped.
@@ -42,7 +45,23 @@ impl Drop for LatenessGuard {
 impl LatenessMeter {
     /// Starts an operation of the current request. Background work has no limit, and returns `None`.
     pub fn begin_operation(&self) -> Option<LatenessGuard> {
-        JobContext::get_current_class().is_request().then_some(())?;
+        JobContext::get_current_class().is_request().then(|| self.add_operation())
+    }
+
+    /// Like `begin_operation`. On an avoided node, any sync shows whether the disk has recovered.
+    pub fn begin_sync(&self) -> Option<LatenessGuard> {
+        self.begin_operation().or_else(|| self.is_avoided().then(|| self.add_operation()))
+    }
+
+    pub fn set_avoided(&self, is_avoided: bool) {
+        self.is_avoided.store(is_avoided, Ordering::Relaxed);
+    }
+
+    pub fn is_avoided(&self) -> bool {
+        self.is_avoided.load(Ordering::Relaxed)
+    }
+
+    fn add_operation(&self) -> LatenessGuard {
         let work_ns = JobContext::get_current().get_size().saturating_mul(DURATION_NS_PER_BYTE);
         let duration = (FIXED_DURATION + Duration::from_nanos(work_ns)).min(DURATION_MAX);
         let mut operations = self.operations.lock();
@@ -51,7 +70,7 @@ impl LatenessMeter {
         operations.pending.insert(key);
         drop(operations);
         self.start.notify_one();
-        Some(LatenessGuard(self.operations.clone(), key))
+        LatenessGuard(self.operations.clone(), key)
     }
 
     /// Returns the sum of the times by which the `SUMMED_COUNT` latest operations are overdue.

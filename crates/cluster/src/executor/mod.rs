@@ -1,5 +1,6 @@
 //! Tasks, blocking jobs, and the limits that keep background work from delaying requests.
 
+mod core_probe;
 mod gauge;
 mod job_queue;
 mod jobs;
