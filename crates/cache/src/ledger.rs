@@ -37,7 +37,7 @@ pub fn list_generations(directory: &Path) -> impl Iterator<Item = u32> {
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
-pub fn lock_file(file: &File) -> io::Result<()> {
+fn lock_file(file: &File) -> io::Result<()> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
     loop {
         match file.try_lock() {
