@@ -14,7 +14,7 @@ A cloud farm or an outsourcer had to be a full, voting site, or send every machi
 | **read scopes** | one `GET /v1/whoami` of 900 bytes for each burst of requests | chosen |
 
 On request, the site adds a *read scope* to its reply: keyed hashes of the token's readable paths with the layout's epoch, restores and recoveries, and of the set of purged contents. Those decide every lookup and every numbered page. So the proxy asks only for the scope, and shares lookups and pages within it, also between users.
-**Whatever else comes to decide those replies must enter `Call::compute_read_scope`.**
+**Whatever else comes to decide those replies must enter `Call::compute_read_scope`.** A page's stamps have [a header of their own](../bugs/clients/proxy-page-keeps-old-stamp.md).
 
 - Requests of one token share a check only if it began after they arrived. That costs up to two round trips, and no staleness.
 - A result is shared only if its own reply named that scope, since another node may lag. The site names none if a purge arrived during the request.

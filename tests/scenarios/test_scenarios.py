@@ -88,6 +88,8 @@ FIXED_BUGS = [
     "artist/save_after_syncs_needs_five_copies_of_file",
     "farms/deep_directory_crashes_mount",
     "farms/mount_errors_wait_for_each_other",
+    "farms/parallel_large_reads_give_eio_on_slow_disk",
+    "farms/proxy_page_keeps_old_stamp",
     "farms/proxy_read_waits_for_paused_node",
     "operator/cluster_upgrade_waits_for_running_lost_site",
     "operator/damaged_restore_drops_later_branches",
@@ -106,8 +108,6 @@ OPEN_BUGS = [
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",
     "cut_off_site_misses_purge_or_revocation --token",
-    "farms/parallel_large_reads_give_eio_on_slow_disk",
-    "farms/proxy_page_keeps_old_stamp",
     "storage/cut_off_node_fails_locks_of_healthy_site",
 ]
 # Their set-up must win a race. One that has lost it has shown nothing, and is repeated.

@@ -83,6 +83,9 @@ pub mod header {
     /// In a read with any value, asks for the reply's `READS.PURGES`. Tokens with an equal value get
     /// the same lookups and numbered tree pages, and `PURGES` changes with each purge.
     pub const READ_SCOPE: &str = "deltastore-read-scope";
+    /// With `READ_SCOPE`, in the reply of a numbered tree page: a value for its depot and highest
+    /// number, which changes when the retry of a save gives a version another time and site.
+    pub const TREE_STAMPS: &str = "deltastore-tree-stamps";
     /// In a read, the `rights_tag` of an earlier reply. The read gets `cursor_expired` if the token may
     /// now read other files under that reply's prefix.
     pub const RIGHTS: &str = "deltastore-rights";

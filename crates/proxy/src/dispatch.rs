@@ -82,9 +82,9 @@ fn is_plain_download(head: &Parts) -> bool {
 }
 
 /// A name may come to stand for another tag, whereas the tree at a number is immutable.
-fn is_numbered_page(head: &Parts) -> bool {
+fn parse_numbered_query(head: &Parts) -> Option<TreePageQuery> {
     let query = serde_html_form::from_str::<TreePageQuery>(head.uri.query().unwrap_or(""));
-    query.is_ok_and(|query| query.tag.is_none())
+    query.ok().filter(|query| query.tag.is_none())
 }
 
 impl Proxy {
@@ -148,9 +148,9 @@ impl Proxy {
                 Ok(create_response(StatusCode::OK, METRICS_CONTENT_TYPE, text))
             }
             (&Method::GET, "/v1/layout") => self.read_layout(head).await,
-            (&Method::GET, "/v1/tree/pages") if is_numbered_page(head) => {
+            (&Method::GET, "/v1/tree/pages") if let Some(query) = parse_numbered_query(head) => {
                 let caller = self.site.authorize_caller(&head.headers).await?;
-                let page = self.site.get_page(&caller, &head.uri).await?;
+                let page = self.site.get_page(&caller, &head.uri, &query).await?;
                 Ok(add_fork_id(
                     create_response(StatusCode::OK, TREE_PAGE_CONTENT_TYPE, page),
                     caller,

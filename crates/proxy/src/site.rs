@@ -4,12 +4,14 @@
 //! Every request gets its scope anew, and lookups and pages are shared only within one scope.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use deltastore_client::{Client, Error, Result};
-use deltastore_model::api::{self, ReadEntry, ReadHeader, ReadRequest, ReadResult, header};
-use deltastore_model::{Content, ErrorCode, VersionId};
+use deltastore_model::api::{
+    self, ReadEntry, ReadHeader, ReadRequest, ReadResult, TreePageQuery, header,
+};
+use deltastore_model::{Content, ErrorCode, VersionId, fold_path};
 use deltastore_system::Flights;
 use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, HeaderValue};
 use hyper::{HeaderMap, Method, Uri};
@@ -23,6 +25,9 @@ const TOKEN_COUNT_MAX: usize = 16_384;
 const LOOKUP_COUNT_MAX: usize = 4 << 20;
 const PAGE_CACHE_BYTES: u64 = 512 << 20;
 const PAGE_COUNT_ESTIMATE: usize = 1024;
+const TREE_COUNT_MAX: usize = 16_384;
+/// A cached page lags the stamps of its versions at the site by at most this.
+const STAMPS_AGE_MAX: Duration = Duration::from_secs(1);
 const REPLY_BYTES_MAX: usize = 1 << 30;
 /// What an entry of a cache takes besides its bytes.
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
@@ -69,7 +74,10 @@ pub struct Site {
     checks: Cache<Key, Arc<LastCheck>>,
     lookups: Cache<Key, Content>,
     lookup_flights: Flights<Key, Result<Content>>,
-    pages: Cache<Key, Bytes, ByteWeighter>,
+    /// By request and `header::TREE_STAMPS`.
+    pages: Cache<(Key, HeaderValue), Bytes, ByteWeighter>,
+    /// The last `header::TREE_STAMPS` of each scope, depot and number, with the time of its request.
+    tree_stamps: Cache<Key, (HeaderValue, Instant)>,
     /// Each page comes with whether it is of the scope of its key.
     page_flights: Flights<Key, Option<Result<(Bytes, bool)>>>,
 }
@@ -83,6 +91,7 @@ impl Site {
             lookups: Cache::new(LOOKUP_COUNT_MAX),
             lookup_flights: Flights::default(),
             pages: Cache::with_weighter(PAGE_COUNT_ESTIMATE, PAGE_CACHE_BYTES, ByteWeighter),
+            tree_stamps: Cache::new(TREE_COUNT_MAX),
             page_flights: Flights::default(),
         }
     }
@@ -223,22 +232,49 @@ impl Site {
         Ok(results.into_iter().filter_map(|result| result.or_else(|| fetched.next())).collect())
     }
 
-    /// Returns the page of a numbered tree that `uri` names.
-    pub async fn get_page(&self, caller: &Caller, uri: &Uri) -> Result<Bytes> {
+    /// Requests a page of the tree `tree_key`. Also returns its stamps, if it is of the caller's scope.
+    async fn request_page(
+        &self,
+        caller: &Caller,
+        request: (Method, Uri),
+        tree_key: Key,
+    ) -> Result<(Bytes, Option<HeaderValue>)> {
+        let start_time = Instant::now();
+        let (mut headers, page) =
+            self.send_read(&caller.credentials, request, Bytes::new()).await?;
+        let is_in_scope = headers.get(header::READ_SCOPE) == Some(&caller.scope);
+        let stamps = headers.remove(header::TREE_STAMPS).filter(|_| is_in_scope);
+        if let Some(stamps) = &stamps {
+            self.tree_stamps.insert(tree_key, (stamps.clone(), start_time));
+        }
+        Ok((page, stamps))
+    }
+
+    /// Returns the page of a numbered tree that `uri` names. `query` is that of `uri`.
+    pub async fn get_page(
+        &self,
+        caller: &Caller,
+        uri: &Uri,
+        query: &TreePageQuery,
+    ) -> Result<Bytes> {
         let key = compute_key([caller.scope.as_bytes(), uri.query().unwrap_or("").as_bytes()]);
+        let depot = fold_path(query.prefix.split('/').next().unwrap_or_default());
+        let number = query.number.max(query.from.unwrap_or(0)).to_le_bytes();
+        let tree_key = compute_key([caller.scope.as_bytes(), depot.as_bytes(), &number]);
+        let send_request = |method| self.request_page(caller, (method, uri.clone()), tree_key);
         let fetch = async {
-            if let Some(page) = self.pages.get(&key) {
+            if let Some((stamps, time)) = self.tree_stamps.get(&tree_key)
+                && let Some(page) = self.pages.get(&(key, stamps.clone()))
+                && (time.elapsed() < STAMPS_AGE_MAX
+                    || send_request(Method::HEAD).await?.1 == Some(stamps))
+            {
                 return Ok((page, true));
             }
             self.metrics.fetched_pages.inc();
-            let request = (Method::GET, uri.clone());
-            let (headers, page) =
-                self.send_read(&caller.credentials, request, Bytes::new()).await?;
-            let is_in_scope = headers.get(header::READ_SCOPE) == Some(&caller.scope);
-            if is_in_scope {
-                self.pages.insert(key, page.clone());
-            }
-            Ok((page, is_in_scope))
+            let (page, stamps) = send_request(Method::GET).await?;
+            let Some(stamps) = stamps else { return Ok((page, false)) };
+            self.pages.insert((key, stamps), page.clone());
+            Ok((page, true))
         };
         let is_shared = |result: &Result<(Bytes, bool)>| {
             result.as_ref().map_or_else(is_shared_failure, |page| page.1)

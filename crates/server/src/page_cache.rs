@@ -62,14 +62,14 @@ impl PageCache {
         }
     }
 
-    /// Returns the page of `key`, which must include everything that `build_page` depends on. That also
-    /// returns whether `key` was still current, and otherwise its page is not cached.
+    /// Returns the page of `key`, which must include everything that `build_page` depends on. Both also
+    /// return whether `key` was still current, and otherwise its page is not cached.
     /// Concurrent requests for one key wait for a single `build_page`, and share a failure of the site.
     pub async fn get_or_build(
         &self,
         key: &impl Serialize,
         build_page: impl Future<Output = Result<(Vec<u8>, bool)>>,
-    ) -> Result<Bytes> {
+    ) -> Result<(Bytes, bool)> {
         let key = blake3::hash(&postcard::to_stdvec(key).expect("a page key is serializable"));
         let key = *key.as_bytes();
         let build = async {
@@ -87,7 +87,7 @@ impl PageCache {
         let is_shared = |result: &Result<(Bytes, bool)>| {
             result.as_ref().map_or_else(|error| error.code.is_shared(), |page| page.1)
         };
-        Ok(self.builds.run_or_join(key, build, is_shared).await?.0)
+        self.builds.run_or_join(key, build, is_shared).await
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -108,14 +108,16 @@ mod tests {
         let (cache, build_count) = (PageCache::new(1 << 20), AtomicUsize::new(0));
         let failure = async { Err(ErrorCode::Unavailable.with_message("no replica")) };
         assert!(cache.get_or_build(&1, failure).await.is_err());
-        assert_eq!(cache.get_or_build(&1, async { Ok((vec![6], false)) }).await.unwrap(), vec![6]);
+        let outdated = cache.get_or_build(&1, async { Ok((vec![6], false)) }).await.unwrap();
+        assert_eq!(outdated, (vec![6].into(), false));
         let build_page = || async {
             build_count.fetch_add(1, Ordering::Relaxed);
             tokio::task::yield_now().await;
             Ok((vec![7], true))
         };
         let requests = (0..10).map(|_| cache.get_or_build(&1, build_page()));
-        assert_eq!(futures::future::try_join_all(requests).await.unwrap(), vec![vec![7]; 10]);
+        let pages = futures::future::try_join_all(requests).await.unwrap();
+        assert_eq!(pages, vec![(vec![7].into(), true); 10]);
         assert_eq!(build_count.into_inner(), 1);
     }
 

@@ -11,6 +11,7 @@ use deltastore_store::{
 };
 use futures::TryStreamExt;
 use hyper::StatusCode;
+use hyper::header::HeaderValue;
 use jiff::Timestamp;
 use serde::Serialize;
 
@@ -43,13 +44,13 @@ struct PageOptions {
     has_proofs: bool,
 }
 
-/// Returns a page from the cache. `source` decides all that it shows, besides the token's rights and
+/// Returns a result of `PageCache::get_or_build`. `source` decides all that it shows, besides the token's rights and
 /// the purges. `build_page` may use `call` to reserve memory.
 async fn read_cached_page(
     call: &mut Call,
     (scope, source): (&DepotPrefix, impl Serialize),
     build_page: impl AsyncFnOnce(&mut Call) -> Result<(Vec<u8>, bool)>,
-) -> Result<Bytes> {
+) -> Result<(Bytes, bool)> {
     let service = call.service.clone();
     let disclosure = Viewer::new(call).get_disclosure_key();
     let rights = call.principal.compute_read_digest(scope.prefix.as_str());
@@ -104,11 +105,12 @@ async fn build_tree_page(
     }))
 }
 
+/// Also returns the digests of the page's tree, unless they changed while it was built.
 async fn read_tree_page(
     call: &mut Call,
     scope: &DepotPrefix,
     query: &TreePageQuery,
-) -> Result<Bytes> {
+) -> Result<(Bytes, Option<TreeDigests>)> {
     let cursor: Option<ComparisonCursor> =
         call.open_listing_cursor(&scope.prefix, query.cursor.as_deref())?;
     let may_redirect = cursor.is_none() && query.from.is_none() && !query.shallow;
@@ -144,7 +146,9 @@ async fn read_tree_page(
     };
     let build_page =
         async |call: &mut Call| build_tree_page(call, (&query, digests), options).await;
-    read_cached_page(call, (scope, ("numbers", request, digests, options)), build_page).await
+    let source = ("numbers", request, digests, options);
+    let (page, is_current) = read_cached_page(call, (scope, source), build_page).await?;
+    Ok((page, is_current.then_some(digests)))
 }
 
 /// Returns the readable lines of the manifest of `tag` from `offset` on.
@@ -199,11 +203,25 @@ fn reply_page(page: impl Into<Bytes>) -> HandlerResult {
     Ok(create_response(StatusCode::OK, TREE_PAGE_CONTENT_TYPE, page.into()))
 }
 
+/// Returns the value of `header::TREE_STAMPS`. The digests also cover versions that the token may not read.
+fn mask_digests(call: &Call, digests: TreeDigests) -> HeaderValue {
+    let value = postcard::to_stdvec(&(header::TREE_STAMPS, digests)).expect("digests serialize");
+    let text = format!("{:.32}", call.service.secret.mask_value(&value).to_hex());
+    text.try_into().expect("hex digits are ASCII")
+}
+
 pub async fn get_tree_page(call: &mut Call) -> HandlerResult {
     let query: TreePageQuery = call.parse_query()?;
     let scope = DepotPrefix::parse(call, &query.prefix)?;
     let Some(name) = &query.tag else {
-        return reply_page(read_tree_page(call, &scope, &query).await?);
+        let (page, digests) = read_tree_page(call, &scope, &query).await?;
+        let mut response = reply_page(page)?;
+        if let Some(digests) = digests
+            && call.parts.headers.contains_key(header::READ_SCOPE)
+        {
+            response.headers_mut().insert(header::TREE_STAMPS, mask_digests(call, digests));
+        }
+        return Ok(response);
     };
     if query.number > 0 || query.from.is_some() || query.shallow || query.subtree {
         Err(create_request_error("give `tag` without `number`, `from`, `shallow` and `subtree`"))?;
@@ -218,7 +236,7 @@ pub async fn get_tree_page(call: &mut Call) -> HandlerResult {
     let restamps = call.service.node.count_restamps(&scope.depot).await;
     let period_index = Timestamp::now().as_second() / TAG_PAGE_PERIOD_S;
     let source = ("tag", tag.0.id, offset, restamps, period_index);
-    reply_page(read_cached_page(call, (&scope, source), build_page).await?)
+    reply_page(read_cached_page(call, (&scope, source), build_page).await?.0)
 }
 
 pub async fn get_tree_files(call: &mut Call) -> HandlerResult {
