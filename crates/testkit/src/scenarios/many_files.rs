@@ -24,7 +24,7 @@ const SAMPLED_FILE_COUNT: usize = 100_000;
 const VERSIONS_PER_FILE: usize = 2;
 const BATCH_CONCURRENCY: usize = 12;
 const SAMPLE_CONCURRENCY: usize = 32;
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const TINY_FILE: UniformFile =
     UniformFile { kind: ContentKind::Scene, size: 32, version_count: 0, edit_fraction: 0.1 };
 

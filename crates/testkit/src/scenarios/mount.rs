@@ -17,9 +17,9 @@ use tokio::process::{Child, Command};
 use tokio::task::block_in_place;
 
 use super::assets::workspace::{Workspace, hash_file};
-use super::many_files::save_change;
+use super::many_files::{RETRY_TIMEOUT, save_change};
 use super::{Bench, REPLICATION_TIMEOUT};
-use crate::cluster::{Cluster, ClusterOptions, Target};
+use crate::cluster::{Cluster, ClusterOptions, Target, wait_until};
 use crate::load::run_tasks;
 use crate::workload::ContentKind;
 
@@ -74,7 +74,7 @@ fn create_content(seed: u64, size: usize) -> Vec<u8> {
 /// Saves the files that `create_file` gives for 0 to `count`, except the batches that exist.
 async fn save_files(
     target: &Arc<Target>,
-    (count, batch_count): (usize, usize),
+    (count, batch_count, concurrency): (usize, usize, usize),
     create_file: impl Fn(usize) -> (String, Vec<u8>) + Clone + Send + 'static,
 ) -> Result<()> {
     let save_batch = |first: usize| {
@@ -89,13 +89,14 @@ async fn save_files(
                 }),
             );
             let node = &target.nodes[first / batch_count % target.nodes.len()];
-            if target.get_log(node, &files[0].0.path).await?.is_empty() {
+            let get_log = || async { Ok(target.get_log(node, &files[0].0.path).await?) };
+            if wait_until(RETRY_TIMEOUT, get_log).await?.is_empty() {
                 save_change(&target, node, &files).await?;
             }
             Ok(())
         }
     };
-    run_tasks((0..count).step_by(batch_count).map(save_batch), BATCH_CONCURRENCY).await.map(drop)
+    run_tasks((0..count).step_by(batch_count).map(save_batch), concurrency).await.map(drop)
 }
 
 /// A mount with an empty cache. Dropping it ends the process.
@@ -174,7 +175,12 @@ pub async fn run_mount(bench: &mut Bench, arguments: Arguments) -> Result<()> {
     let options = ClusterOptions { kept_directory: arguments.keep, ..bench.options.clone() };
     let (cluster, seed) = (Cluster::open(&options).await?, bench.seed);
     let (target, local) = (&cluster.target, Workspace::new(&cluster.target, 0)?);
-    save_files(target, (arguments.files, BATCH_ENTRY_COUNT_MAX), create_tiny_file).await?;
+    save_files(
+        target,
+        (arguments.files, BATCH_ENTRY_COUNT_MAX, BATCH_CONCURRENCY),
+        create_tiny_file,
+    )
+    .await?;
     let per_directory = arguments.small_files_per_directory;
     let create_small = move |index: usize| {
         let mut rng = fastrand::Rng::with_seed(seed << 32 | index as u64);
@@ -184,7 +190,8 @@ pub async fn run_mount(bench: &mut Bench, arguments: Arguments) -> Result<()> {
             create_content(rng.u64(..), size as usize),
         )
     };
-    save_files(target, (arguments.small_files, SMALL_BATCH_COUNT), create_small).await?;
+    save_files(target, (arguments.small_files, SMALL_BATCH_COUNT, BATCH_CONCURRENCY), create_small)
+        .await?;
     let small_files = Vec::from_iter((0..arguments.small_files).map(create_small));
     let scattered_files = Vec::from_iter(small_files.iter().step_by(SCATTER_STRIDE).cloned());
     small_files.iter().try_for_each(|(name, content)| local.write_file(name, &mut &content[..]))?;

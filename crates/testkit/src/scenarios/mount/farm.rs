@@ -13,7 +13,7 @@ use fastrand::Rng;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use super::{Mount, PREFIX, count_files, create_tiny_file, save_files};
+use super::{BATCH_CONCURRENCY, Mount, PREFIX, count_files, create_tiny_file, save_files};
 use crate::cluster::{Cluster, Target, Usage, read_usage};
 use crate::scenarios::many_files::save_change;
 use crate::scenarios::workload_run::wait_until_unix_time;
@@ -34,12 +34,18 @@ pub struct Arguments {
     /// Each has an empty cache, and uses the first site. With 0, only the tree is saved
     #[arg(long, default_value_t = 30)]
     mounts: usize,
-    /// Use the tree of an earlier run, and start the mounts at this Unix time
+    /// The changes of the tree that are saved at once
+    #[arg(long, default_value_t = BATCH_CONCURRENCY)]
+    save_concurrency: usize,
+    /// Use the tree of an earlier run, and start the mounts at this Unix time, or at once with 0
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,
     /// Save a file into the tree before each mount, so that no two have the same number
     #[arg(long)]
     distinct_numbers: bool,
+    /// End each agent after its listing
+    #[arg(long)]
+    skip_reads: bool,
 }
 
 /// The totals of all agents.
@@ -89,6 +95,10 @@ impl Drop for ProgressPrinter {
     }
 }
 
+fn read_own_cpu_seconds() -> f64 {
+    read_usage(std::process::id()).map_or(f64::NAN, |usage| usage.cpu_seconds)
+}
+
 fn count_listed_subtrees(file_count: usize) -> usize {
     (file_count / SUBTREE_FILE_COUNT).div_ceil(STRIDE)
 }
@@ -96,7 +106,7 @@ fn count_listed_subtrees(file_count: usize) -> usize {
 /// Returns the seconds since `start` at which the listing and the reading have ended.
 fn use_tree(
     root: &Path,
-    (file_count, mut rng): (usize, Rng),
+    (file_count, skips_reads, mut rng): (usize, bool, Rng),
     start: Instant,
     progress: &Progress,
 ) -> Result<[f64; 2]> {
@@ -116,7 +126,7 @@ fn use_tree(
         (first_index..first_index + SUBTREE_FILE_COUNT).step_by(DIRECTORY_FILE_COUNT)
     };
     let directories = subtrees.iter().flat_map(list_directories);
-    for first_index in directories.filter(|_| rng.usize(..STRIDE) == 0) {
+    for first_index in directories.filter(|_| !skips_reads && rng.usize(..STRIDE) == 0) {
         for (name, content) in (first_index..).take(DIRECTORY_FILE_COUNT).map(create_tiny_file) {
             ensure!(fs::read(root.join(&name))? == content, "file={name} has wrong bytes");
         }
@@ -139,7 +149,7 @@ async fn mount_new_number(
 
 async fn run_agent(
     (target, turn): (&Target, Option<&tokio::sync::Mutex<()>>),
-    selection: (usize, Rng),
+    selection: (usize, bool, Rng),
     progress: Arc<Progress>,
 ) -> Result<[f64; 3]> {
     let (start, mount) = match turn {
@@ -188,22 +198,25 @@ async fn report_nodes(
 }
 
 pub async fn run_farm(bench: &mut Bench, arguments: Arguments) -> Result<()> {
-    let Arguments { files: file_count, mounts: mount_count, start_at, distinct_numbers } =
+    let Arguments { files: file_count, mounts: mount_count, start_at, distinct_numbers, .. } =
         arguments;
     ensure!(file_count >= SUBTREE_FILE_COUNT, "files={file_count} is below {SUBTREE_FILE_COUNT}");
     let (cluster, mut rng) = (Cluster::open(&bench.options).await?, Rng::with_seed(bench.seed));
     if start_at.is_none() {
         let start = Instant::now();
-        save_files(&cluster.target, (file_count, BATCH_ENTRY_COUNT_MAX), create_tiny_file).await?;
+        let counts = (file_count, BATCH_ENTRY_COUNT_MAX, arguments.save_concurrency);
+        save_files(&cluster.target, counts, create_tiny_file).await?;
         cluster.wait_until_replicated(REPLICATION_TIMEOUT).await?;
         bench.results.add_figure("save and replicate the tree s", start.elapsed().as_secs_f64());
     }
-    wait_until_unix_time(start_at).await?;
+    wait_until_unix_time(start_at.filter(|&seconds| seconds > 0)).await?;
     let (progress, turn) = (Arc::<Progress>::default(), tokio::sync::Mutex::new(()));
     let (site, initial_usages) =
         ((&*cluster.target, distinct_numbers.then_some(&turn)), cluster.read_usages());
-    let agents =
-        (0..mount_count).map(|_| run_agent(site, (file_count, rng.fork()), progress.clone()));
+    let initial_cpu_s = read_own_cpu_seconds();
+    let start_agent =
+        |_| run_agent(site, (file_count, arguments.skip_reads, rng.fork()), progress.clone());
+    let agents = (0..mount_count).map(start_agent);
     let mut agents = std::pin::pin!(try_join_all(agents));
     let listed_count_max = mount_count * count_listed_subtrees(file_count) * SUBTREE_FILE_COUNT;
     // It is dropped before the agents, whose mounts take seconds to end.
@@ -229,6 +242,8 @@ pub async fn run_farm(bench: &mut Bench, arguments: Arguments) -> Result<()> {
         progress.usages.lock().iter().map(get_value).sum::<f64>() / mount_count as f64
     };
     bench.results.add_figure("CPU time of a mount s", compute_mean(|usage| usage.cpu_seconds));
+    let agent_cpu_s = (read_own_cpu_seconds() - initial_cpu_s) / mount_count as f64;
+    bench.results.add_figure("CPU time of an agent s", agent_cpu_s);
     bench
         .results
         .add_figure("memory of a mount MiB", compute_mean(|usage| usage.peak_resident_mib));
