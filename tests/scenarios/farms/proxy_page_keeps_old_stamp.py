@@ -8,9 +8,9 @@ proxy serves the old one without a time limit. In the control the retry precedes
 
 import glob
 import re
+import subprocess
 
 import harness
-import zstandard
 from farms_support import IS_CONTROL, Proxy, create_client, require, run_scenario
 
 TARGET = "/v1/tree/pages?prefix=game/&number=1"
@@ -19,11 +19,9 @@ TIMEOUT_S = 25
 
 
 def find_time(page):
-    fields = (
-        zstandard.ZstdDecompressor()
-        .decompressobj()
-        .decompress(page[page.rindex(b"\x28\xb5\x2f\xfd") :])
-    )
+    # With --force, the bytes after the frame pass through.
+    command = ["zstd", "--decompress", "--stdout", "--force"]
+    fields = subprocess.check_output(command, input=page[page.rindex(b"\x28\xb5\x2f\xfd") :])
     return re.search(rb"\d{4}-[\d:T.-]+Z", fields).group().decode()
 
 
