@@ -12,6 +12,7 @@ use deltastore_client::{Error, ProvenVersion, Result, VerifiedFile};
 use futures::channel::oneshot::Sender;
 
 use crate::listing::File;
+use crate::prefetch_credit::PrefetchCredit;
 use crate::slots::{Fetch, Slots};
 use crate::source::Source;
 
@@ -41,6 +42,7 @@ pub struct Contents<S> {
     large_files: Slots<Arc<VerifiedFile>>,
     /// Rises with each directory that was fetched ahead of a scan, and falls when a scan reaches one.
     pub misprediction_count: AtomicIsize,
+    pub prefetch_credit: PrefetchCredit,
 }
 
 impl<S: Source> Contents<S> {
@@ -50,6 +52,7 @@ impl<S: Source> Contents<S> {
             small_files: Slots::new(MEMORY_BYTES_MAX, PREFETCH_LIFETIME),
             large_files: Slots::new(open_file_count_max, Duration::MAX),
             misprediction_count: AtomicIsize::new(0),
+            prefetch_credit: PrefetchCredit::default(),
         }
     }
 

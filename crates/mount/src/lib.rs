@@ -17,6 +17,7 @@ mod mount_point;
 mod namespace;
 mod passthrough;
 mod prefetch;
+mod prefetch_credit;
 mod slots;
 mod source;
 #[cfg(test)]

@@ -25,6 +25,8 @@ pub struct File {
     pub base: Option<Arc<VersionReference>>,
     /// Whether it has been read or prefetched.
     pub is_requested: AtomicBool,
+    /// Whether it has been in a window of siblings, prefetched or not.
+    pub is_predicted: AtomicBool,
     pub is_read: AtomicBool,
 }
 
@@ -117,7 +119,7 @@ fn convert_level(
             FileValue::Conflict => create_conflict("has unmerged heads"),
             FileValue::Content(version, mode) => {
                 let (time, base) = history.find_last_change(file_path.get_folded());
-                let (is_requested, is_read) = Default::default();
+                let (is_requested, is_predicted, is_read) = Default::default();
                 Kind::File(File {
                     version: version.reference.clone(),
                     proof: version.proof,
@@ -127,6 +129,7 @@ fn convert_level(
                     time,
                     base,
                     is_requested,
+                    is_predicted,
                     is_read,
                 })
             }

@@ -115,10 +115,16 @@ pub fn prefetch_after_read<S: Source>(
     if file.is_read.swap(true, Relaxed) {
         return;
     }
-    file.is_requested.store(true, Relaxed);
+    if file.is_requested.swap(true, Relaxed) || file.is_predicted.load(Relaxed) {
+        contents.prefetch_credit.record_hit();
+    }
     let Some(listing) = namespace.find_listing(inode.parent_number) else { return };
     let read_count = listing.read_count.fetch_add(1, Relaxed) + 1;
-    contents.prefetch_files(select_files(&listing, inode.number, read_count.min(STEP_COUNT_MAX)));
+    let files = select_files(&listing, inode.number, read_count.min(STEP_COUNT_MAX));
+    let new_count = files.iter().filter(|(_, file)| !file.is_predicted.swap(true, Relaxed)).count();
+    if contents.prefetch_credit.record_predictions(new_count) {
+        contents.prefetch_files(files);
+    }
     // A program that has read more than half of a directory is taken to scan the tree.
     // An update may have removed the open file, and all others.
     if listing.file_count == 0 || read_count != listing.file_count / 2 + 1 {

@@ -252,6 +252,26 @@ async fn scattered_reads_prefetch_little_and_outlive_a_failed_prefetch() {
 }
 
 #[tokio::test]
+async fn sparse_reads_stop_the_prefetching_of_siblings_until_a_scan() {
+    let fixture = Fixture::new([create_grid(120, 100)]);
+    let read_files = async |indexes: Vec<usize>| {
+        for index in indexes {
+            let name = format!("{:03}/{:04}", index / 100, index % 100);
+            assert_eq!(fixture.read_text(&name).await.unwrap(), index.to_string());
+            tokio::task::yield_now().await;
+        }
+        [&fixture.source.batch_count, &fixture.source.fetched_count]
+            .map(|count| count.swap(0, SeqCst))
+    };
+    read_files((0..2000).step_by(19).collect()).await;
+    let sparse_indexes = Vec::from_iter((2000..10_000).step_by(19));
+    assert_eq!(read_files(sparse_indexes.clone()).await, [sparse_indexes.len(); 2]);
+    let [batch_count, fetched_count] = read_files((10_000..12_000).collect()).await;
+    assert_eq!(fetched_count, 2000);
+    assert!(batch_count <= 80, "batch_count={batch_count}");
+}
+
+#[tokio::test]
 async fn directories_are_prefetched_only_while_scans_reach_them() {
     let create_name = |index| format!("{:03}/{}/{}", index / 8, index / 4 % 2, index % 4);
     let fixture = Fixture::new([(0..1600).map(|index| (create_name(index), "x".into())).collect()]);
