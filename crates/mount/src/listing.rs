@@ -3,7 +3,7 @@
 //! An inode never changes its content. A changed file is a new inode, so a program that has the old
 //! one open keeps reading that, and the kernel's cached pages are never out of date.
 
-use std::collections::{BTreeMap, HashMap};
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::SystemTime;
@@ -88,7 +88,8 @@ pub struct Listing {
     /// In order of their numbers. Those are the offsets of `readdir`, so that an update does not make
     /// it skip or repeat an unchanged entry.
     pub entries: Vec<Arc<Inode>>,
-    indexes: HashMap<Arc<str>, usize>,
+    /// Those of `entries`, in order of the names.
+    indexes: Vec<u32>,
     pub file_count: usize,
     /// The files that have been read.
     pub read_count: AtomicUsize,
@@ -97,29 +98,48 @@ pub struct Listing {
     pub is_enumerated: AtomicBool,
 }
 
-/// Returns the name and the kind of each entry of the directory `path` that a clone would create.
-fn convert_level(
-    path: &str,
-    level: &Level,
-    history: &History,
-) -> impl Iterator<Item = (String, Kind)> {
-    let (mut entries, rules) = (BTreeMap::new(), level.lockable_rules.as_ref());
-    for name in &level.subdirectories {
-        let kind = Kind::create_directory(format!("{path}{name}/"));
-        entries.insert(fold_path(name), (name.clone(), kind));
-    }
-    for (file_path, value) in &level.files {
-        let get_name = |path: &str| path.rsplit('/').next().unwrap_or(path).to_owned();
-        let (name, key) = (get_name(file_path.as_str()), get_name(file_path.get_folded()));
+fn get_name(path: &str) -> &str {
+    &path[path.bytes().rposition(|byte| byte == b'/').map_or(0, |index| index + 1)..]
+}
+
+/// Returns the name and the kind of each entry of the directory `path` that a clone would create, in
+/// order of the folded names.
+fn convert_level<'a>(
+    path: &'a str,
+    level: &'a Level,
+    history: &'a History,
+) -> impl Iterator<Item = (&'a str, Kind)> {
+    let directories =
+        level.subdirectories.iter().map(|name| (fold_path(name).into(), &**name, None));
+    let files = level.files.iter().map(|file @ (path, _)| {
+        (Cow::from(get_name(path.get_folded())), get_name(path.as_str()), Some(file))
+    });
+    let files = files.filter(|(_, name, _)| *name != DIRECTORY_MARKER);
+    let mut entries = Vec::from_iter(directories.chain(files));
+    // It is stable, so a file follows the directory of its name.
+    entries.sort_by(|left, right| left.0.cmp(&right.0));
+    let has_equal_key = move |entries: &[(Cow<str>, _, _)], index: usize, other_index: usize| {
+        entries.get(other_index).is_some_and(|other| other.0 == entries[index].0)
+    };
+    (0..entries.len()).filter_map(move |index| {
+        let (_, name, file) = entries[index];
+        if has_equal_key(&entries, index, index + 1) || check_name(name).is_err() {
+            return None;
+        }
+        let Some((file_path, value)) = file else {
+            return Some((name, Kind::create_directory(format!("{path}{name}/"))));
+        };
         let create_conflict =
             |problem| Kind::Conflict { cause: format!("path={file_path:?} {problem}") };
         let kind = match value {
-            _ if name == DIRECTORY_MARKER => continue,
-            _ if entries.contains_key(&key) => create_conflict("is both a file and a directory"),
+            _ if has_equal_key(&entries, index, index.wrapping_sub(1)) => {
+                create_conflict("is both a file and a directory")
+            }
             FileValue::Conflict => create_conflict("has unmerged heads"),
             FileValue::Content(version, mode) => {
                 let (time, base) = history.find_last_change(file_path.get_folded());
                 let (is_requested, is_predicted, is_read) = Default::default();
+                let rules = level.lockable_rules.as_ref();
                 Kind::File(File {
                     version: version.reference.clone(),
                     proof: version.proof,
@@ -134,9 +154,8 @@ fn convert_level(
                 })
             }
         };
-        entries.insert(key, (name, kind));
-    }
-    entries.into_values().filter(|(name, _)| check_name(name).is_ok())
+        Some((name, kind))
+    })
 }
 
 impl Listing {
@@ -149,7 +168,7 @@ impl Listing {
         parent_number: u64,
         last_number: &mut u64,
     ) -> Self {
-        let create_inode = |(name, kind): (String, Kind)| match self.find_entry(&name) {
+        let create_inode = |(name, kind): (&str, Kind)| match self.find_entry(name) {
             Some(old) if old.kind.is_equivalent(&kind) => old.clone(),
             _ => {
                 *last_number += 1;
@@ -159,8 +178,8 @@ impl Listing {
         let mut entries =
             Vec::from_iter(convert_level(&self.path, level, history).map(create_inode));
         entries.sort_by_key(|entry| entry.number);
-        let indexes =
-            entries.iter().enumerate().map(|(i, entry)| (entry.name.clone(), i)).collect();
+        let mut indexes = Vec::from_iter(0..entries.len() as u32);
+        indexes.sort_by_key(|&index| &entries[index as usize].name);
         let file_count = entries.iter().filter_map(|entry| entry.get_file()).count();
         Self { entries, indexes, file_count, ..Self::create_empty(&self.path) }
     }
@@ -170,7 +189,9 @@ impl Listing {
     }
 
     pub fn find_entry(&self, name: &str) -> Option<&Arc<Inode>> {
-        self.indexes.get(name).map(|&index| &self.entries[index])
+        let get_entry = |index: u32| &self.entries[index as usize];
+        let position = self.indexes.binary_search_by_key(&name, |&index| &get_entry(index).name);
+        position.ok().map(|position| get_entry(self.indexes[position]))
     }
 
     /// Returns the entries whose numbers are at most `number`, and the others.

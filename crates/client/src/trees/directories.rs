@@ -24,7 +24,8 @@ pub struct DirectoryListing {
 
 /// Returns the prefix of `path` with `segment_count` segments and a `/`, if the file lies below that.
 fn find_directory(path: &str, segment_count: usize) -> Option<&str> {
-    path.match_indices('/').nth(segment_count - 1).map(|(end, _)| &path[..=end])
+    let mut separators = path.bytes().enumerate().filter(|(_, byte)| *byte == b'/');
+    separators.nth(segment_count - 1).map(|(end, _)| &path[..=end])
 }
 
 /// Returns the segment `depth`, from 1, of the path of the newest head of `file` with content.
@@ -33,17 +34,33 @@ fn find_name(file: &ListedFile, depth: usize) -> Option<&str> {
     head.path.as_str().split('/').nth(depth - 1)
 }
 
+/// Returns those of `files` with content that decide a listing whose entries are the segments `depth`.
+/// Of adjacent files that spell their subdirectory alike, that is the first.
+fn select_representatives<'a>(
+    files: impl Iterator<Item = &'a ListedFile>,
+    depth: usize,
+) -> impl Iterator<Item = &'a ListedFile> {
+    let mut previous_directory = None;
+    files.filter(move |file| {
+        let Some(head) = file.heads.iter().rfind(|head| !head.deleted) else { return false };
+        let directory = find_directory(head.path.as_str(), depth);
+        directory.is_none() || previous_directory.replace(directory) != Some(directory)
+    })
+}
+
 /// Counts the files that give one directory each name.
 #[derive(Default)]
 struct NameCounts(BTreeMap<String, u64>);
 
 impl NameCounts {
     fn add_files(&mut self, files: &[ListedFile], depth: usize) {
-        for name in files.iter().filter_map(|file| find_name(file, depth)) {
-            match self.0.get_mut(name) {
-                Some(count) => *count += 1,
-                None => drop(self.0.insert(name.into(), 1)),
-            }
+        let heads = files.iter().filter_map(|file| file.heads.iter().rfind(|head| !head.deleted));
+        let mut paths = heads.map(|head| head.path.as_str()).peekable();
+        while let Some(path) = paths.next() {
+            let Some(directory) = find_directory(path, depth) else { continue };
+            let name = directory.rsplit('/').nth(1).unwrap_or_default();
+            let others = std::iter::from_fn(|| paths.next_if(|path| path.starts_with(directory)));
+            *self.0.entry(name.into()).or_default() += 1 + others.count() as u64;
         }
     }
 
@@ -131,8 +148,8 @@ impl Client {
         // A page has each spelling of a subdirectory.
         let mut spellings = BTreeMap::<String, BTreeSet<String>>::new();
         let mut listing = DirectoryListing::default();
-        let overrides = select_under(&tree.overrides, &folded_directory);
-        let mut candidates = Vec::from_iter(overrides.map(|(_, file)| file.clone()));
+        let overrides = select_under(&tree.overrides, &folded_directory).map(|(_, file)| file);
+        let mut candidates = Vec::from_iter(select_representatives(overrides, depth).cloned());
         let (mut searched, mut replaced_names) = (BTreeSet::new(), Vec::new());
         for file in files {
             let replacement = tree.overrides.get(file.path.get_folded());
