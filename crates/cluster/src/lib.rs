@@ -41,8 +41,9 @@ mod worker;
 pub use announcement::RecordObserver;
 pub use api::*;
 pub use content::{
-    Chunk, ContentStream, SealedUpload, StreamedEncoding, UploadHandler, UploadKey, UploadLeases,
-    UploadOperation, UploadRelay, UploadResult, UploadStatus, UploadStream,
+    Chunk, ContentStream, GATHERED_BYTES_MAX, SealedUpload, StreamedEncoding, UploadHandler,
+    UploadKey, UploadLeases, UploadOperation, UploadRelay, UploadResult, UploadStatus,
+    UploadStream,
 };
 pub use deltastore_model::api::MembershipChange;
 pub use deltastore_store::LockQuery;

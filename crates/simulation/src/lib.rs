@@ -5,6 +5,7 @@
 
 mod availability;
 mod backlogs;
+mod batched_reads;
 mod branches;
 mod client;
 mod content_disks;

@@ -63,6 +63,7 @@ pub mod request_kind {
     pub const ACCEPT_HANDOFF: u8 = 39;
     pub const REPLICATE: u8 = 40;
     pub const READ_CHUNK: u8 = 43;
+    pub const READ_SHORT_CHUNKS: u8 = 201;
     pub const ANNOUNCE_TERM: u8 = 45;
     pub const GET_TERM: u8 = 46;
     pub const CONFIRM_LOCKS: u8 = 57;

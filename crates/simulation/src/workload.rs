@@ -73,6 +73,7 @@ impl Client {
                 }
                 1 | 2 => self.save_unlocked(vec![self.draw_entry(path).await], Vec::new()).await,
                 3 | 4 => self.save_unlocked(self.draw_change(&depot).await, Vec::new()).await,
+                5 if draw_bool(0.5) => world.read_random_batch(&machine).await,
                 5..8 => {
                     let ids = world.history.lock().list_observed_ids();
                     if let Some(id) = try_draw_item(&ids) {

@@ -7,6 +7,7 @@ mod export;
 mod fallback;
 mod fetch;
 mod foreign_slots;
+mod gathering;
 mod holder;
 mod link_fetch;
 mod loss;
@@ -34,6 +35,8 @@ pub(crate) use export::{
 pub(crate) use fallback::Fallback;
 pub(crate) use fetch::{FetchOptions, Fetcher};
 pub(crate) use foreign_slots::ForeignSlots;
+pub use gathering::GATHERED_BYTES_MAX;
+pub(crate) use gathering::ReadShortChunks;
 pub(crate) use holder::{AcknowledgementStart, BaseUse, ConfirmContents, Holder, PreloadBase};
 pub(crate) use link_fetch::{ExportLink, ListLinks};
 pub(crate) use loss::{AnnounceLoss, SelectAbsent};

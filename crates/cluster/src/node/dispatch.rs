@@ -20,8 +20,8 @@ use crate::consensus::CastVote;
 use crate::content::{
     AnnounceLoss, CancelPush, ConfirmContents, ExportContents, ExportForSignature, ExportLink,
     GetSignature, GetSpareGeneration, HashPart, ListLinks, PreloadBase, PushChunk, ReadChunk,
-    ReadPayload, RelayUpload, ReleasePayload, SelectAbsent, SelectHeldKeys, SelectMissingLinks,
-    StoreSpares,
+    ReadPayload, ReadShortChunks, RelayUpload, ReleasePayload, SelectAbsent, SelectHeldKeys,
+    SelectMissingLinks, StoreSpares,
 };
 use crate::depot_log::{
     CheckBranch, ConfirmBranch, ConfirmLocks, FindBlockingLocks, FindNumber, ListBranches,
@@ -128,6 +128,7 @@ define_request_kinds! {
     41 => CommitAtSite at participant,
     42 => EnsureIdSecret at coordinator,
     43 => ReadChunk at content_reader,
+    201 => ReadShortChunks at content_reader,
     44 => AcknowledgeCopies at participant,
     45 => AnnounceTerm at terms,
     46 => GetTerm at terms,

@@ -206,6 +206,12 @@ impl Node {
         self.content_reader.read_chunk(version, base, expected, index).await
     }
 
+    /// Returns the result of `read_chunk` for the first chunk of each of `versions`, without a base.
+    /// Those of up to `GATHERED_BYTES_MAX` take one call to each owner.
+    pub async fn read_first_chunks(&self, versions: &[&Version]) -> Vec<Result<Chunk>> {
+        self.content_reader.read_first_chunks(versions).await
+    }
+
     /// Returns `version` as a delta against `base` if they share a lineage, or else as a snapshot.
     pub async fn export_delta(
         &self,

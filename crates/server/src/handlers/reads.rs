@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_cluster::Chunk;
+use deltastore_cluster::{Chunk, GATHERED_BYTES_MAX};
 use deltastore_model::api::*;
 use deltastore_model::{Content, ContentHash, Error, ErrorCode, Result, Version, VersionId};
 use deltastore_scheduler::JobContext;
@@ -48,6 +48,9 @@ impl Default for ChainVerdicts {
     }
 }
 
+/// The result of one entry, and the parts of its frame's body.
+type Payload = (ReadResult, Vec<Bytes>);
+
 /// What the reads of one request share.
 struct Reader {
     service: Arc<Service>,
@@ -87,6 +90,13 @@ impl ReadJob {
         });
         let base = base.filter(|base| base.entry.content.is_some());
         Self { index, target, base, chunk, representation, lookup_only }
+    }
+
+    /// Returns the version, if this is the first chunk of a short content and has no condition.
+    fn find_short_version(&self) -> Option<&Version> {
+        let (version, content) = self.target.as_ref().ok()?;
+        let is_plain = self.base.is_none() && self.representation.is_none() && !self.lookup_only;
+        (is_plain && self.chunk == Some(0) && content.size <= GATHERED_BYTES_MAX).then_some(version)
     }
 
     fn get_size(&self) -> u64 {
@@ -129,7 +139,7 @@ impl Reader {
         searches.run_or_join(key.clone(), search, |_| true).await
     }
 
-    async fn read_payload(&self, job: &ReadJob) -> Result<(ReadResult, Vec<Bytes>)> {
+    async fn read_payload(&self, job: &ReadJob) -> Result<Payload> {
         let (version, content) = job.target.as_ref().map_err(Clone::clone)?;
         let (node, base) = (&self.service.node, job.base.as_ref());
         if let Some(index) = job.chunk.filter(|_| !job.lookup_only) {
@@ -156,11 +166,31 @@ impl Reader {
         Ok((ReadResult::Content { hash: content.hash, size: content.size, format }, payload))
     }
 
+    /// Like `read_payload` for each of `jobs`, which all have a `find_short_version`.
+    async fn read_short_payloads(&self, jobs: &[&ReadJob]) -> Vec<Result<Payload>> {
+        let versions = Vec::from_iter(jobs.iter().filter_map(|job| job.find_short_version()));
+        let chunks = self.service.node.read_first_chunks(&versions).await;
+        let check_chunk = |(index, chunk): (usize, Result<Chunk>)| async move {
+            match chunk? {
+                chunk if self.is_unrestricted || chunk.ancestors.is_empty() => {
+                    Ok((ReadResult::Chunk(chunk.representation), vec![chunk.bytes]))
+                }
+                _ => Box::pin(self.read_payload(jobs[index])).await,
+            }
+        };
+        join_all(Vec::from_iter(chunks.into_iter().enumerate().map(check_chunk))).await
+    }
+
     /// Returns the frames of `group` in consecutive buffers. A large payload is not copied.
     async fn read_frames(&self, group: ReadGroup) -> Vec<Bytes> {
-        let results = join_all(group.jobs.iter().map(|job| self.read_payload(job))).await;
+        let is_short = |job: &&ReadJob| group.jobs.len() > 1 && job.find_short_version().is_some();
+        let (short_jobs, other_jobs): (Vec<_>, Vec<_>) = group.jobs.iter().partition(is_short);
+        let other_reads = Vec::from_iter(other_jobs.iter().map(|job| self.read_payload(job)));
+        let (short_results, other_results) =
+            tokio::join!(self.read_short_payloads(&short_jobs), join_all(other_reads));
+        let results = short_results.into_iter().chain(other_results);
         let (mut buffers, mut frames) = (Vec::new(), Vec::new());
-        for (job, result) in group.jobs.iter().zip(results) {
+        for (job, result) in short_jobs.iter().chain(&other_jobs).zip(results) {
             let (result, parts) =
                 result.unwrap_or_else(|error| (ReadResult::Failure(error.into()), Vec::new()));
             let header = ReadHeader { index: job.index, result };

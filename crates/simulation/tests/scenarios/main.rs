@@ -2,6 +2,7 @@
 //! checks of convergence and durability that end a random seed.
 
 mod availability;
+mod batched_reads;
 mod branches;
 mod busy_depot;
 mod compressed;

@@ -1,0 +1,97 @@
+//! Short contents that a node gathers from their owners. See `journal/decisions/gathered-reads.md`.
+
+use deltastore_cluster::Settings;
+use deltastore_model::{ErrorCode, FilePath, Version};
+use deltastore_simulation::random::draw_bytes;
+use deltastore_simulation::request_kind::{READ_CHUNK, READ_SHORT_CHUNKS};
+use deltastore_simulation::{IntentEntry, World, get_elapsed_time};
+
+use crate::busy_depot::count_requests;
+use crate::support::*;
+
+/// Longer than the stalls that the simulation gives a few jobs, and shorter than a call's timeout.
+const DURATION_MS_MAX: u128 = 1500;
+
+/// Saves `file_count` files that the node `owner` of site a owns.
+async fn save_owned_files(world: &World, owner: &str, file_count: usize) -> Vec<Version> {
+    let layout = world.get_layout();
+    let paths = (0..).map(|index| FilePath::parse(&format!("depot/{index}")).unwrap());
+    let is_owned =
+        |path: &FilePath| *layout.sites[0].get_owner(path.compute_storage_key()).name == *owner;
+    let mut versions = Vec::new();
+    for path in paths.filter(is_owned).take(file_count) {
+        let content = Some(draw_bytes(100).into());
+        let entry = IntentEntry { path, parents: Vec::new(), content, copied_from: None };
+        versions.push(retry_save(world, "a1", &world.create_intent(vec![entry])).await);
+    }
+    world.wait_until_settled().await;
+    versions
+}
+
+async fn read_all(world: &World, versions: &[Version]) {
+    let results = world.read_batch(&world.get_machine("a1"), versions).await.unwrap();
+    assert!(results.iter().all(Result::is_ok), "results={results:?}");
+}
+
+#[test]
+fn batch_takes_one_call_to_each_owner_and_then_none() {
+    let configure = |settings: &mut Settings| settings.content_cache_bytes = 64 << 20;
+    check_configured_scenario(&[3, 1], configure, async |world| {
+        let mut versions = Vec::new();
+        for owner in ["a1", "a2", "a3"] {
+            versions.extend(save_owned_files(world, owner, 4).await);
+        }
+        for expected_count in [2, 0] {
+            let read = read_all(world, &versions);
+            assert_eq!(count_requests(world, ("a", READ_SHORT_CHUNKS), read).await, expected_count);
+        }
+    });
+}
+
+#[test]
+fn batch_does_not_wait_for_a_slow_or_dead_owner() {
+    for is_dead in [false, true] {
+        check_scenario(&[3, 1], async |world| {
+            let versions = save_owned_files(world, "a2", 3).await;
+            sleep_ms(1000).await;
+            let _delay = world.delay_messages(move |message| {
+                let is_read = [READ_CHUNK, READ_SHORT_CHUNKS].contains(&message.request_kind);
+                (is_read || is_dead) && *message.receiver.name == *"a2"
+            });
+            let start_time = get_elapsed_time();
+            read_all(world, &versions).await;
+            let duration_ms = (get_elapsed_time() - start_time).as_millis();
+            assert!(duration_ms < DURATION_MS_MAX, "duration_ms={duration_ms}");
+        });
+    }
+}
+
+#[test]
+fn batch_never_includes_a_purged_content_that_is_still_stored_or_cached() {
+    check_scenario(&[1, 3], async |world| {
+        let (versions, mut content) = save_history(world, "a1", 1).await;
+        // The later version keeps this edit, so the leak is its base.
+        content.extend(draw_bytes(2000));
+        let secret = draw_bytes(200);
+        let intent = create_intent(world, versions.last(), [&secret[..], &content].concat());
+        let leak = retry_save(world, "a1", &intent).await;
+        let later = retry_save(world, "a1", &create_intent(world, Some(&leak), content)).await;
+        world.wait_until_settled().await;
+        let (batch, holders) = ([leak.clone(), later], list_holders(world, "b"));
+        let has_secret = |bytes: &[u8]| bytes.windows(100).any(|window| window == &secret[50..150]);
+        // Only this node caches the chunks.
+        let results = world.read_batch(&holders[1], &batch).await.unwrap();
+        assert!(results.iter().all(|result| has_secret(result.as_ref().unwrap())));
+        // Site b commits the record, which gets no number, so nothing is erased.
+        let _block = world.block_messages(|message| {
+            *message.sender.site == *"b" && *message.receiver.site == *"a"
+        });
+        assert!(world.purge_version(&world.get_machine("a1"), &leak).await.is_err());
+        sleep_ms(20_000).await;
+        for machine in &holders {
+            let results = world.read_batch(machine, &batch).await.unwrap();
+            assert_eq!(results[0].as_ref().unwrap_err().code, ErrorCode::Purged);
+            assert!(!has_secret(results[1].as_ref().unwrap()), "node={}", machine.name);
+        }
+    });
+}
