@@ -16,16 +16,16 @@ The factor is the ratio of the two costs: a read that waits, and one more file i
 
 ## Figures
 
-One reader of 2,000 of 40,000 such files, in order, on a site of 12 nodes with release builds. Cells are three alternating runs, on a machine with a load of over 100.
+One reader of 2,000 of 40,000 such files, in order, on a site of 12 nodes with release builds. Cells are four alternating runs of the two mounts on the same nodes, on a machine with a load of 130. The first runs met the nodes' work after their start.
 
 | ms for each file | before | after |
 |---|--:|--:|
-| scattered: the mount's CPU time | 4.3; 4.4; 3.4 | 1.7; 1.2; 1.0 |
-| elapsed | 3.9; 4.4; 3.2 | 10.3; 4.2; 2.5 |
-| a scan of 2,500 files: the mount's CPU time | 0.25; 0.21; 0.23 | 0.29; 0.23; 0.19 |
-| elapsed | 0.20; 0.13; 0.17 | 0.36; 0.17; 0.14 |
+| scattered: the mount's CPU time | 3.5; 3.2; 3.1; 3.7 | 1.0; 1.0; 1.1; 1.2 |
+| the nodes' CPU time | 11.8; 3.0; 2.8; 3.4 | 4.5; 0.8; 0.8; 0.8 |
+| elapsed | 3.4; 1.4; 1.4; 1.6 | 1.8; 1.1; 1.3; 1.5 |
+| a scan of 2,500 files: elapsed | 0.10; 0.11; 0.10; 0.13 | 0.09; 0.10; 0.13; 0.14 |
 
-The elapsed times show no gain. They are mostly waits for a core: on a quieter machine the old code took 1.2 and 1.6 ms. Lore was not run again.
+**The elapsed time falls by only a tenth**, since the waste ran on other cores. In three earlier runs beside a higher load it was 3.9, 4.4 and 3.2 ms before, and 10.3, 4.2 and 2.5 after. Lore was not run again.
 
 ## What stands in the way
 
