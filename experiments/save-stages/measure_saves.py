@@ -51,7 +51,9 @@ def measure_change(
         environment["DELTASTORE_CACHE_DIR"] = str(root / f"cache-{user}")
         environment["XDG_CACHE_HOME"] = environment["DELTASTORE_CONFIG_DIR"] = str(root / "config")
         command = [binary, *arguments]
-        result = subprocess.run(command, cwd=root / user, env=environment, capture_output=True)
+        result = subprocess.run(
+            command, cwd=root / user, env=environment, capture_output=True, check=False
+        )
         assert result.returncode in (0, 3), result
         return result.stderr
 
