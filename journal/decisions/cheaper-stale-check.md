@@ -45,8 +45,7 @@ The thresholds were chosen without them.
 | the corpus of 112 histories, and a gzip file | 3,346 | 233; 230 | 4,612 | 3,689 | 0 |
 | `.blend`, zstd `.blend`, glTF and FBX, with divergent edits | 152 | 0; 0 | 256 | 224 | 0 |
 | PNG | 20 | 0; 0 | 28 | 28 | 0 |
-
-The other seven real-size formats were not judged again.
+| the other eight real-size formats, and four of `generate-assets` | 36 | 0; 0 | 72 | 72 | 0 |
 
 The first form of the first rule acquitted a file that had 59 of 27,600 added chunks. That is what a stale edit looks like if both users add similar things, so the rule now excludes a lacking insertion.
 
