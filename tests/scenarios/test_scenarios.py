@@ -24,6 +24,7 @@ FIXED_BUGS = [
     "raw_upload_misses_compressed_member",
     "release_of_two_files_omits_first_save",
     "release_fails_during_site_outage",
+    "storage/cut_off_node_fails_locks_of_healthy_site",
     "verify_skips_purged_and_system_records",
     "verify_skips_purged_and_system_records --revocation",
     "relock_at_other_site_omits_releasing_save",
@@ -108,7 +109,6 @@ OPEN_BUGS = [
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",
     "cut_off_site_misses_purge_or_revocation --token",
-    "storage/cut_off_node_fails_locks_of_healthy_site",
 ]
 # Their set-up must win a race. One that has lost it has shown nothing, and is repeated.
 RACING_SETUPS = [

@@ -1,7 +1,7 @@
 //! Locks on files. All paths of one request are in one depot.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
 
 use deltastore_model::api::{
     self, AcquireRequest, BreakRequest, EndedLocksReply, GrantReply, LocksQuery, LocksReply,
@@ -12,6 +12,7 @@ use hyper::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::endpoint::Endpoint;
 use crate::failover::Policy;
 use crate::routing::Route;
 use crate::transport::Request;
@@ -19,7 +20,27 @@ use crate::{Client, Error, Lock, Result, create_idempotency_key};
 
 /// A node that is cut from all others also reports `insufficient_sites`, so this many more are asked.
 /// That is not repeated until the retry timeout, because a user is waiting to go on without a lock.
-const MINORITY_RETRY_COUNT: u32 = 2;
+const MINORITY_RETRY_COUNT: usize = 2;
+
+/// The `insufficient_sites` replies to one lock request.
+#[derive(Default)]
+struct MinorityReplies {
+    urls: Mutex<Vec<String>>,
+    /// Each running attempt holds a clone.
+    attempt_guard: Arc<()>,
+}
+
+impl MinorityReplies {
+    /// Records the reply of a running attempt, and returns whether it ends the request. A cut-off node
+    /// replies at once and is asked again, so its replies alone end no attempt at another node.
+    fn record_reply(&self, url: &str) -> bool {
+        let mut urls = self.urls.lock().expect("no holder of the lock panics");
+        urls.push(url.into());
+        let is_only_attempt = Arc::strong_count(&self.attempt_guard) <= 2;
+        urls.len() > MINORITY_RETRY_COUNT
+            && (is_only_attempt || urls.iter().any(|other| other != url))
+    }
+}
 
 impl Client {
     async fn send_lock_request<T: DeserializeOwned>(
@@ -31,18 +52,17 @@ impl Client {
         let request = Request::new(Method::POST, target)
             .with_header(api::header::IDEMPOTENCY_KEY, idempotency_key)
             .with_json(body)?;
-        let retry_count = AtomicU32::new(0);
-        let is_final = |code| match code {
+        let minority_replies = MinorityReplies::default();
+        let is_final = |code, url: &str| match code {
             // It is the outcome of every attempt with this key, also of one without a reply.
-            ErrorCode::Locked => true,
-            ErrorCode::InsufficientSites => {
-                retry_count.fetch_add(1, Ordering::Relaxed) >= MINORITY_RETRY_COUNT
-            }
+            Some(ErrorCode::Locked) => true,
+            Some(ErrorCode::InsufficientSites) => minority_replies.record_reply(url),
             _ => false,
         };
-        let attempt = |endpoint| async {
+        let attempt = |endpoint: Arc<Endpoint>| async {
+            let (_guard, url) = (minority_replies.attempt_guard.clone(), endpoint.url.clone());
             match self.send_for_json(endpoint, &request).await {
-                Err(error) if error.get_code().is_some_and(is_final) => Ok(Err(error)),
+                Err(error) if is_final(error.get_code(), &url) => Ok(Err(error)),
                 result => result.map(Ok),
             }
         };
@@ -107,6 +127,25 @@ impl Client {
             if query.cursor.is_none() {
                 return Ok(locks);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_of_one_node_end_a_request_only_without_another_running_attempt() {
+        for (urls, attempt_count, expected) in [
+            (["a3", "a3", "a3"], 3, false),
+            (["a3", "a3", "a3"], 2, false),
+            (["a3", "a3", "a3"], 1, true),
+            (["a3", "a2", "a3"], 2, true),
+        ] {
+            let replies = MinorityReplies::default();
+            let _guards = vec![replies.attempt_guard.clone(); attempt_count];
+            assert_eq!(urls.map(|url| replies.record_reply(url)), [false, false, expected]);
         }
     }
 }
