@@ -148,9 +148,9 @@ impl DepotLog {
         announcement: Option<LearnLog>,
     ) -> Outcome<Option<Located>> {
         let request = FindNumber { depot: depot.into(), query, announcement: None, after: None };
-        // Once a replica has one of these answers, no other can have a better one.
+        // Once a replica has one of these answers, its reader needs no other.
         if announcement.is_none()
-            && matches!(query, NumberQuery::Number(_) | NumberQuery::Change(_))
+            && !matches!(query, NumberQuery::Last | NumberQuery::Time(_))
             && let Some(peer) = view.find_peer(&view.name)
             && let Ok(Some(change)) = self.rpc.call_peer(view, &peer, request).await
         {

@@ -214,12 +214,6 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let (node, scope) = (call.service.node.clone(), DepotPrefix::parse(call, &query.prefix)?);
     let number = find_change(call, &scope.depot, selector.clone()).await?.number;
     let filter = scope.create_filter(number..number + 1);
-    let change = node.search_changes(filter).await?.changes.pop().ok_or_else(|| {
-        ErrorCode::NotFound.with_message(format!(
-            "change={selector} has no readable file under prefix={:?}; see `deltastore changes`",
-            query.prefix
-        ))
-    })?;
     let cursor =
         call.open_listing_cursor(&scope.prefix, query.cursor.as_deref())?.unwrap_or_default();
     let limit = reserve_items(call, query.limit, u64::MAX)?;
@@ -227,6 +221,17 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let page = node
         .list_change_versions(&scope.depot, number, range, scope.readable_paths, cursor, limit)
         .await?;
+    // Only a search finds that an operation under the prefix ends with a change elsewhere.
+    let change = match page.versions.is_empty() {
+        true => node.search_changes(filter).await?.changes.pop(),
+        false => Some(page.change.clone()),
+    };
+    let change = change.ok_or_else(|| {
+        ErrorCode::NotFound.with_message(format!(
+            "change={selector} has no readable file under prefix={:?}; see `deltastore changes`",
+            query.prefix
+        ))
+    })?;
     let viewer = Viewer::new(call);
     reply_json(&ChangeFilesReply {
         versions: page.versions.into_iter().map(|head| describe_head(&viewer, head)).collect(),
