@@ -277,7 +277,7 @@ impl Trees {
         let (view, request) = (self.rpc.get_view(), GetTreeDigests(depot.into(), number));
         let replicas = view.get_replicas(view.get_site(), view.layout.get_partition(depot));
         let ask = |peer: Arc<Peer>| self.rpc.call_peer(&view, &peer, request.clone());
-        match self.rpc.try_in_order(replicas, ask).await {
+        match self.rpc.try_hedged(replicas, ask).await {
             Ok(digests) => Ok(digests),
             Err(_) => self.call_replica(depot, NumberQuery::Number(number), request).await,
         }
@@ -298,7 +298,7 @@ impl Trees {
         let replicas =
             view.get_replicas(view.get_site(), view.layout.get_partition(&request.depot));
         let ask = |peer: Arc<Peer>| self.rpc.call_peer(&view, &peer, request.clone());
-        Ok(self.rpc.try_in_order(replicas, ask).await?)
+        Ok(self.rpc.try_hedged(replicas, ask).await?)
     }
 
     pub async fn find_change_by_id_prefix(

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use deltastore_model::{ErrorCode, FileHeads, Partition, PathPrefix, PathSet, Result};
 use deltastore_store::{Catalog, FeedOffset, LogPosition};
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
@@ -31,6 +32,17 @@ struct FeedCursor {
     folded_path: String,
     /// Those of `alternatives`; see `FeedStart`.
     required_sequences: Vec<u64>,
+}
+
+/// What all attempts to read one page share.
+struct PageQuery<'a> {
+    prefix: &'a PathPrefix,
+    paths: &'a PathSet,
+    partition: Partition,
+    /// See `FeedOffset`.
+    folded_path: String,
+    limit: usize,
+    deadline: Instant,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,39 +140,62 @@ impl CatalogReader {
             let message = format!("prefix={:?} names no depot; add a '/'", prefix.as_str());
             ErrorCode::InvalidRequest.with_message(message)
         })?;
-        let (mut starts, mut as_of, folded_path) = self.decode_feed_cursor(prefix, cursor)?;
+        let (starts, as_of, folded_path) = self.decode_feed_cursor(prefix, cursor)?;
         let partition = self.rpc.get_view().layout.get_partition(depot);
-        let (deadline, continues_round) = (Instant::now() + REQUEST_TIMEOUT, as_of.is_some());
-        while !starts.is_empty() {
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        let query = PageQuery { prefix, paths, partition, folded_path, limit, deadline };
+        self.read_feed_page(&query, starts, as_of).await
+    }
+
+    /// Reads a page at one of `starts`: the first if there is an `as_of`. If that one fails or is late,
+    /// it continues at the others.
+    fn read_feed_page<'a>(
+        self: &'a Arc<Self>,
+        query: &'a PageQuery<'a>,
+        mut starts: Vec<FeedStart>,
+        as_of: Option<LogPosition>,
+    ) -> BoxFuture<'a, Result<FeedPage>> {
+        let &PageQuery { prefix, paths, partition, limit, deadline, .. } = query;
+        Box::pin(async move {
             let names = &Vec::from_iter(starts.iter().map(|start| start.node.clone()));
+            let first_name = names.first().ok_or_else(create_expiry_error)?;
             let pin_replica = |_| self.pin_replica(partition, FeedScope { prefix, names });
-            let pin = match as_of.take() {
+            let continues_round = as_of.is_some();
+            let Pin { node, position: as_of, alternatives, last_numbers } = match as_of {
                 Some(position) => {
-                    Pin { alternatives: starts.split_off(1), ..Pin::new(&names[0], position) }
+                    Pin { alternatives: starts.split_off(1), ..Pin::new(first_name, position) }
                 }
                 None => retry_until(deadline, pin_replica).await?,
             };
-            let Some(index) = names.iter().position(|name| *name == pin.node) else { break };
-            let Pin { node, position: as_of, alternatives, last_numbers } = pin;
-            let FeedStart { position: after, required_sequence, .. } = starts.remove(index);
-            let (paths, folded_path) = (paths.clone(), folded_path.clone());
+            let index = names.iter().position(|name| *name == node);
+            let FeedStart { position: after, required_sequence, .. } =
+                starts.remove(index.ok_or_else(create_expiry_error)?);
+            let (paths, folded_path) = (paths.clone(), query.folded_path.clone());
             let request =
                 ListChanges { paths, after, required_sequence, folded_path, as_of, limit };
             let view = self.rpc.get_view();
-            let outcome = timeout_at(deadline, self.call_pinned(&view, &node, request)).await;
-            let Ok((mut files, omitted, FeedOffset { sequence, folded_path })) =
-                outcome.map_err(|_| Failure::from_timeout())?
-            else {
-                continue;
+            let read_elsewhere = || self.read_feed_page(query, starts.clone(), None);
+            let read = async {
+                let outcome = timeout_at(deadline, self.call_pinned(&view, &node, request)).await;
+                let Ok((mut files, omitted, FeedOffset { sequence, folded_path })) =
+                    outcome.map_err(|_| Failure::from_timeout())?
+                else {
+                    return read_elsewhere().await;
+                };
+                run_until(deadline, self.restore_heads(&mut files, &omitted)).await?;
+                let has_more = sequence < as_of.sequence;
+                let after =
+                    Pin { alternatives, ..Pin::new(&node, LogPosition { sequence, ..as_of }) };
+                let as_of = has_more.then_some(as_of);
+                let cursor = self.encode_feed_cursor(prefix, &after, as_of, folded_path);
+                Ok(FeedPage { files, cursor, has_more, continues_round, last_numbers })
             };
-            run_until(deadline, self.restore_heads(&mut files, &omitted)).await?;
-            let has_more = sequence < as_of.sequence;
-            let after = Pin { alternatives, ..Pin::new(&node, LogPosition { sequence, ..as_of }) };
-            let as_of = has_more.then_some(as_of);
-            let cursor = self.encode_feed_cursor(prefix, &after, as_of, folded_path);
-            return Ok(FeedPage { files, cursor, has_more, continues_round, last_numbers });
-        }
-        Err(create_expiry_error())
+            if node == view.name || starts.is_empty() {
+                return read.await;
+            }
+            let hedge = async { read_elsewhere().await.ok() };
+            self.rpc.run_hedged_read(&view.get_peers(names), read, hedge).await
+        })
     }
 
     /// Returns the current state of the first replica of `feed` to answer, or that of another if a

@@ -1,8 +1,8 @@
 //! Pinning, for whole partitions, a replica state that includes every acknowledged save.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use deltastore_model::{ChangeId, Name, NumberQuery, NumberedChange, Partition, PathPrefix, Site};
@@ -18,7 +18,7 @@ use super::state::CatalogReader;
 use crate::api::LastNumbers;
 use crate::recovery_stage::RecoveryStage;
 use crate::replication::ALL_TIMES_US;
-use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request, View};
+use crate::rpc::{Failure, Health, Outcome, Peer, Replies, Request, View, wait_if_avoided};
 
 /// How long a third replica is awaited, if it may spare the repair of one that lags.
 const THIRD_REPLY_GRACE: Duration = Duration::from_millis(300);
@@ -158,6 +158,16 @@ impl Request for RepairFrom {
         reader.replica.check_start(start_id)?;
         Ok(position)
     }
+}
+
+#[derive(Clone, Copy)]
+enum PinAttempt<'a> {
+    /// It records the replicas that it has chosen.
+    First(&'a OnceLock<BTreeSet<Name>>),
+    /// It continues only if one of those has stalled since, so that another replies before it.
+    OtherReplicas(&'a BTreeSet<Name>),
+    /// It chooses the replicas with the most changes; see `REPAIR_HEDGE_DELAY`.
+    LeadingReplicas,
 }
 
 /// The replica that was not repaired, and why.
@@ -354,13 +364,26 @@ impl CatalogReader {
         groups: &BTreeMap<Name, Vec<Partition>>,
         feed: Option<FeedScope<'_>>,
     ) -> Result<Option<BTreeMap<Partition, Pin>>, RepairFailure> {
+        let pin_with =
+            |attempt| Box::pin(self.pin_among_replicas(view, target, groups, feed, attempt));
+        let first_names = &OnceLock::new();
         let hedge = pin!(async {
             sleep(REPAIR_HEDGE_DELAY).await;
-            Box::pin(self.pin_among_replicas(view, target, groups, feed, true)).await
+            pin_with(PinAttempt::LeadingReplicas).await
         });
+        let pin_again = async {
+            let pins = pin_with(PinAttempt::OtherReplicas(first_names.get()?)).await.ok()??;
+            let has_feed = |pin: &Pin| feed.is_none_or(|feed| feed.names.contains(&pin.node));
+            pins.values().all(has_feed).then_some(Some(pins))
+        };
+        let first =
+            self.pin_among_replicas(view, target, groups, feed, PinAttempt::First(first_names));
+        // Repeating the reconciliation of several partitions would cost more than the budget assumes.
+        let is_short = target.1.len() == 1 && target.0.name == view.get_site().name;
+        let replicas = view.get_peers(groups.keys().filter(|_| is_short));
         tokio::select! {
             biased;
-            outcome = self.pin_among_replicas(view, target, groups, feed, false) => outcome,
+            outcome = self.rpc.run_hedged_read(&replicas, first, pin_again) => outcome,
             Ok(Some(pins)) = hedge => Ok(Some(pins)),
         }
     }
@@ -372,19 +395,24 @@ impl CatalogReader {
         (site, partitions): (&Site, &[Partition]),
         groups: &BTreeMap<Name, Vec<Partition>>,
         feed: Option<FeedScope<'_>>,
-        is_hedge: bool,
+        attempt: PinAttempt<'_>,
     ) -> Result<Option<BTreeMap<Partition, Pin>>, RepairFailure> {
+        let is_hedge = matches!(attempt, PinAttempt::LeadingReplicas);
         let prefix = feed.map(|feed| feed.prefix);
         let mut preferred = view.get_peers(feed.iter().flat_map(|feed| feed.names));
         preferred
             .retain(|peer| groups.contains_key(&peer.name) && peer.get_health() == Health::Healthy);
         let is_preferred =
             |peer: &Arc<Peer>| preferred.iter().any(|other| Arc::ptr_eq(peer, other));
+        let (peers, has_choice) = (&view.get_peers(groups.keys()), preferred.len() > 1);
         let ask = |peer: Arc<Peer>| {
             let depot = prefix.and_then(PathPrefix::get_depot).map(String::from);
             let request = GetSnapshot { partitions: groups[&peer.name].clone(), depot };
             let is_awaited = is_preferred(&peer);
             async move {
+                if has_choice || !is_awaited {
+                    wait_if_avoided(view, peers, &peer).await;
+                }
                 if is_awaited {
                     self.call_pinned(view, &peer.name, request).await
                 } else {
@@ -405,11 +433,19 @@ impl CatalogReader {
             true => THIRD_REPLY_GRACE,
             false => Duration::ZERO,
         };
-        let peers = view.get_peers(groups.keys());
-        let replies = self.rpc.gather_with_grace(peers, ask, is_sufficient, select_grace).await;
+        let replies =
+            self.rpc.gather_with_grace(peers.clone(), ask, is_sufficient, select_grace).await;
         // A quorum without a preferred replica will do, and `select_quorum` checks for one.
         let mut replies = replies.unwrap_or_else(|insufficient| insufficient.0);
         replies.sort_by_key(|(peer, _)| !is_preferred(peer));
+        let names = BTreeSet::from_iter(replies.iter().map(|(peer, _)| peer.name.clone()));
+        match attempt {
+            PinAttempt::First(first_names) => drop(first_names.set(names)),
+            PinAttempt::OtherReplicas(first_names) if names.is_superset(first_names) => {
+                return Ok(None);
+            }
+            _ => {}
+        }
 
         let (mut pins, mut repairs) = (BTreeMap::new(), BTreeMap::<_, Vec<Partition>>::new());
         for &partition in partitions {
@@ -438,8 +474,8 @@ impl CatalogReader {
         }
         let mut repair_futures = Vec::new();
         for (quorum, partitions) in repairs {
-            let peers = quorum.into_iter().map(|index| replies[index].0.clone()).collect();
-            repair_futures.push(self.repair_quorum(view, peers, partitions));
+            let quorum = quorum.into_iter().map(|index| &replies[index]).collect();
+            repair_futures.push(self.repair_quorum(view, quorum, partitions));
         }
         pins.extend(try_join_all(repair_futures).await?.into_iter().flatten());
         for (&partition, pin) in pins.iter_mut().filter(|_| feed.is_some()) {
@@ -451,13 +487,14 @@ impl CatalogReader {
         Ok(Some(pins))
     }
 
-    /// Merges `partitions` into the first of `peers`, pins that state and copies it to the others.
+    /// Merges `partitions` into the first of `quorum`, pins that state and copies it to the others.
     async fn repair_quorum(
         self: &Arc<Self>,
         view: &Arc<View>,
-        peers: Vec<Arc<Peer>>,
+        quorum: Vec<&(Arc<Peer>, Snapshot)>,
         partitions: Vec<Partition>,
     ) -> Result<Vec<(Partition, Pin)>, RepairFailure> {
+        let peers = Vec::from_iter(quorum.iter().map(|(peer, _)| peer.clone()));
         let repair = |peer: &Arc<Peer>, sources: &[Arc<Peer>]| {
             let sources = sources.iter().map(|source| source.name.clone()).collect();
             let request = RepairFrom {
@@ -471,10 +508,15 @@ impl CatalogReader {
             self.rpc.call_peer(view, peer, request).map_err(|failure| (name, failure))
         };
         let position = repair(&peers[0], &peers[1..]).await?;
-        for peer in &peers[1..] {
-            repair(peer, &peers[..1]).await?;
+        let mut pin = Pin::new(&peers[0].name, position);
+        for (peer, snapshot) in &quorum[1..] {
+            let LogPosition { session, sequence } = repair(peer, &peers[..1]).await?;
+            // Within one session, the pinned state has merged all of that snapshot.
+            if session == snapshot.position.session {
+                let start = FeedStart::new(&peer.name, snapshot.position);
+                pin.alternatives.push(FeedStart { required_sequence: sequence, ..start });
+            }
         }
-        let pin = Pin::new(&peers[0].name, position);
         Ok(partitions.into_iter().map(|partition| (partition, pin.clone())).collect())
     }
 }

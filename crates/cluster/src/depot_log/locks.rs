@@ -17,7 +17,9 @@ use tokio::time::Instant;
 use super::commands::Command;
 use super::state::DepotLog;
 use crate::replication::LearnLog;
-use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until};
+use crate::rpc::{
+    Failure, Outcome, Peer, REQUEST_TIMEOUT, Replies, Request, View, retry_until, wait_if_avoided,
+};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListLocks {
@@ -170,13 +172,16 @@ impl DepotLog {
             None => view.get_all_partitions(),
         };
         let groups = view.group_by_replica([view.get_site()], &partitions);
+        let peers = &view.get_peers(groups.keys());
         let get_lengths = |peer: Arc<Peer>| {
             let request = ListLocks { partitions: groups[&peer.name].clone(), query: None };
-            self.rpc.call_peer(view, &peer, request)
+            async move {
+                wait_if_avoided(view, peers, &peer).await;
+                self.rpc.call_peer(view, &peer, request).await
+            }
         };
         let is_sufficient = |replies: &_| select_replicas(view, &partitions, replies).is_some();
-        let peers = view.get_peers(groups.keys());
-        let replies = self.rpc.gather_replies(peers, get_lengths, is_sufficient).await?;
+        let replies = self.rpc.gather_replies(peers.clone(), get_lengths, is_sufficient).await?;
         let groups = select_replicas(view, &partitions, &replies).ok_or(Failure::NotReady)?;
         let read = |peer: Arc<Peer>| {
             let partitions = groups[&peer.name].clone();

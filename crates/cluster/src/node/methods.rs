@@ -42,10 +42,14 @@ impl Node {
         self.rpc.get_view().list_avoided_nodes()
     }
 
-    /// Returns whether this node has capacity for a request that another node may be answering, and
-    /// that takes about `call_count` calls.
-    pub fn admit_hedge(&self, call_count: u32) -> bool {
-        self.rpc.admit_hedge(call_count)
+    /// Runs `request`, which another node may be answering and which takes about `call_count` calls, if
+    /// this node has capacity for it.
+    pub async fn run_hedge<T>(
+        &self,
+        call_count: u32,
+        request: impl Future<Output = T>,
+    ) -> Option<T> {
+        self.rpc.run_client_hedge(call_count, request).await
     }
 
     pub fn get_site_name(&self) -> &Name {

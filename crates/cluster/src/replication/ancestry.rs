@@ -441,7 +441,9 @@ impl Replicator {
     ) -> Outcome<Result<Vec<ChangeRecord>, MissingBranch>> {
         self.catalog.access_store(|catalog| catalog.check_reserve())?;
         let replicas = view.get_source_sites().flat_map(|site| view.get_replicas(site, partition));
-        let sources = source.cloned().into_iter().chain(replicas.filter(|peer| !peer.is_self));
+        let is_other =
+            |peer: &Arc<Peer>| !peer.is_self && source.is_none_or(|first| first.name != peer.name);
+        let sources = source.cloned().into_iter().chain(replicas.filter(is_other));
         let fetch = |source: Arc<Peer>| {
             let version_ids = keys.iter().take(FETCH_ID_COUNT_MAX).map(|key| key.id).collect();
             let call = self.rpc.call_peer(

@@ -167,6 +167,7 @@ impl Replicator {
         let nodes = view.get_site().get_replicas(partition).into_iter();
         let replicas = nodes.map(|node| view.get_peer(node));
         let relays = replicas.take_while(|peer| leader.is_remote && !peer.is_self);
+        let relays = relays.filter(|peer| !view.is_avoided(peer));
         let peers = relays.chain([leader.clone()]).collect();
 
         let mut known_heads = vec![self.get_log_state(partition)?.into_suffix().compute_head()];

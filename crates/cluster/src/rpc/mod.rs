@@ -13,6 +13,7 @@ pub(crate) use call::{EpochObserver, InstallLayout, Ping, ProbePeer, Rpc};
 pub(crate) use encoding::{compute_encoded_size, decode_value, encode_value};
 pub(crate) use failure::{Failure, Outcome};
 pub(crate) use fan_out::{FanOut, Replies, retry_until, run_until};
+pub(crate) use hedge::wait_if_avoided;
 pub(crate) use peer::{Health, Peer, PeerMap};
 pub use request::PROTOCOL_VERSION;
 pub(crate) use request::{

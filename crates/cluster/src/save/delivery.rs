@@ -12,7 +12,8 @@ use super::batches::{compute_weight, plan_deliveries, send_batch};
 use super::coordinator::{HeldContent, SaveCoordinator};
 use super::participant::{CommitAtSite, Replicate, WINDOW_KIB, collect_distinct};
 use crate::content::{BULK_BYTES_MIN, ExportContents, ExportItem, Payload, PayloadLease, Transfer};
-use crate::rpc::{Failure, Outcome, Peer, View};
+use crate::replication::RecordReference;
+use crate::rpc::{Failure, Outcome, Peer, Peers, View};
 use crate::terms::Receipt;
 
 /// The memory that deliveries may hold after their saves were acknowledged. Beyond it they are
@@ -100,6 +101,21 @@ fn get_batch_source(held: &HeldContent) -> Option<&Name> {
     }
 }
 
+impl CommitAtSite {
+    /// Returns the nodes of `site` that should receive this request. It waits for the holder of its largest
+    /// content in any case, whereas two of three replicas suffice. Only those have a staged `record`.
+    fn list_receivers(&self, view: &View, site: &Site, record: &ChangeRecord) -> Peers {
+        let requests = self.stages.iter().flatten().flatten();
+        let largest = requests.max_by_key(|request| request.get_inline_bytes());
+        let mut peers = match (largest, &self.record) {
+            (Some(request), RecordReference::Inline(_)) => view.get_holders(site, request.name.key),
+            _ => view.get_replicas(site, view.layout.get_partition(record.change.get_depot())),
+        };
+        peers.sort_by_cached_key(|peer| view.is_avoided(peer));
+        peers
+    }
+}
+
 impl SaveCoordinator {
     /// Returns the receipts of `site_name` once it has synced the contents and committed the record.
     /// That takes one round trip, unless some contents must precede the record.
@@ -120,11 +136,10 @@ impl SaveCoordinator {
             return Ok(vec![self.rpc.try_holders(holders, size, replicate).await?]);
         }
         let request = Box::pin(self.prepare_commit(&delivery, site)).await?;
-        let replicas =
-            view.get_replicas(site, view.layout.get_partition(record.change.get_depot()));
+        let receivers = request.list_receivers(view, site, record);
         let commit =
             |peer: Arc<Peer>| tracker.track_call(self.rpc.call_peer(view, &peer, request.clone()));
-        self.rpc.try_in_order(replicas, commit).await
+        self.rpc.try_in_order(receivers, commit).await
     }
 
     /// Returns the commit with the contents that fit into its message, after delivering the others.

@@ -191,9 +191,16 @@ fn describe_losses(call: &Call) -> Losses {
 
 pub async fn poll_depot(call: &mut Call) -> HandlerResult {
     let request: PollRequest = call.read_json(BATCH_JSON_BYTES_MAX).await?;
-    if call.has_preference(HEDGE_PREFERENCE) && !call.service.node.admit_hedge(POLL_CALL_COUNT) {
-        return Ok(create_empty_response());
+    let (node, is_hedge) = (call.service.node.clone(), call.has_preference(HEDGE_PREFERENCE));
+    let answer = answer_poll(call, request);
+    if !is_hedge {
+        return answer.await;
     }
+    let reply = node.run_hedge(POLL_CALL_COUNT, Box::pin(answer)).await;
+    reply.unwrap_or_else(|| Ok(create_empty_response()))
+}
+
+async fn answer_poll(call: &mut Call, request: PollRequest) -> HandlerResult {
     check_batch_size(request.unnumbered.len())?;
     check_limit("feed_count", request.feeds.len() as u64, POLL_FEED_COUNT_MAX as u64)?;
     let limit = reserve_page(call, None)? / request.feeds.len().max(1);

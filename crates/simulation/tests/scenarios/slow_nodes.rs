@@ -167,6 +167,96 @@ fn replica_fetches_a_change_beside_a_slow_neighbor() {
 }
 
 #[test]
+fn lookup_passes_a_slow_replica_after_one_that_lacks_the_version() {
+    for slow in ["a1", "a3"] {
+        check_scenario(&[3, 1], async |world| {
+            save_history(world, "a1", 1).await;
+            world.wait_until_settled().await;
+            let _stop = stop_replication(world);
+            let (version, _block) = save_without(world, "depot/new", "a2").await;
+            let _delay = delay_requests(world, slow, &[FIND_VERSIONS]);
+            check_duration(world.read_version(&world.get_machine("a2"), version.id)).await.unwrap();
+        });
+    }
+}
+
+/// Holds back the snapshots of a3 that are requested now, and those of a2 that are requested later.
+fn stall_replica_after_first_round(world: &World) -> Block {
+    let end_time = get_elapsed_time() + std::time::Duration::from_millis(5);
+    world.delay_messages(move |message| {
+        let stalled = if message.send_time < end_time { "a3" } else { "a2" };
+        message.request_kind == GET_SNAPSHOT && *message.receiver.name == *stalled
+    })
+}
+
+#[test]
+fn poll_chooses_another_quorum_if_a_replica_stalls_after_its_first_reply() {
+    check_scenario(&[3, 1], async |world| {
+        save_history(world, "a1", 1).await;
+        world.wait_until_settled().await;
+        let reader = world.get_machine("a1");
+        let checkout = world.list_files(&reader, "depot/").await.unwrap();
+        let _blocks = (stop_replication(world), save_without(world, "depot/new", "a2").await);
+        let _delays =
+            (delay_requests(world, "a2", &[COVER_CHANGES]), stall_replica_after_first_round(world));
+        let checkout = check_duration(world.follow_feed(&reader, checkout)).await.unwrap();
+        assert_eq!(checkout.list_heads().len(), 2);
+    });
+}
+
+#[test]
+fn feed_continues_at_its_other_replica_if_the_pinned_one_is_late() {
+    for slow in ["a1", "a2"] {
+        check_scenario(&[3, 1], async |world| {
+            save_history(world, "a1", 1).await;
+            world.wait_until_settled().await;
+            let delay = delay_requests(world, "a3", &[GET_SNAPSHOT]);
+            let checkout = world.list_files(&world.get_machine("a1"), "depot/").await.unwrap();
+            drop(delay);
+            let _delay = delay_requests(world, slow, &[LIST_CHANGES]);
+            check_duration(world.follow_feed(&world.get_machine("a3"), checkout)).await.unwrap();
+        });
+    }
+}
+
+/// A replica without any change is always reconciled.
+#[test]
+fn cursor_names_both_replicas_of_a_reconciliation() {
+    check_scenario(&[3, 1], async |world| {
+        let blocks = (stop_replication(world), save_without(world, "depot/new", "a2").await);
+        let delay = delay_requests(world, "a3", &[GET_SNAPSHOT]);
+        let anti_entropy = world.delay_messages(|message| {
+            message.request_kind == GET_ROOTS && message.sender.site != message.receiver.site
+        });
+        let (stop, block) = blocks;
+        drop(stop);
+        let checkout = world.list_files(&world.get_machine("a1"), "depot/").await.unwrap();
+        drop((block, delay, anti_entropy));
+        let _delay = delay_requests(world, "a1", &[GET_SNAPSHOT, LIST_CHANGES]);
+        check_duration(world.follow_feed(&world.get_machine("a2"), checkout)).await.unwrap();
+    });
+}
+
+#[test]
+fn change_of_several_contents_does_not_pass_through_a_replica_of_the_other_site() {
+    const COMMIT_AT_SITE: u8 = 41;
+    check_scenario(&[1, 6], async |world| {
+        let (layout, slow) = (world.get_layout(), list_replicas(world, "b")[0].name.clone());
+        let paths = (0..).map(|index| FilePath::parse(&format!("depot/{index}")).unwrap());
+        let has_other_owner =
+            |path: &FilePath| layout.sites[1].get_owner(path.compute_storage_key()).name != slow;
+        let create_entry = |path| {
+            let content = Some(draw_bytes(8).into());
+            IntentEntry { path, parents: Vec::new(), content, copied_from: None }
+        };
+        let intent =
+            world.create_intent(paths.filter(has_other_owner).take(2).map(create_entry).collect());
+        let _delay = delay_requests(world, &slow, &[COMMIT_AT_SITE]);
+        check_duration(attempt_save(world, "a1", &intent)).await.unwrap();
+    });
+}
+
+#[test]
 fn spare_copy_serves_a_delta_beside_a_slow_owner() {
     for reader_index in [1, 2] {
         check_scenario(&[3, 1], async |world| {
