@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::branches::CreatedBranch;
-use super::state::{DepotLog, Leadership, Submission, list_candidates};
+use super::state::{DepotLog, Leadership, Submission, find_substitute, list_candidates};
 use crate::consensus::{Vote, VotingRule};
 use crate::replication::{LearnLog, VersionKey};
 use crate::rpc::{
@@ -79,6 +79,8 @@ pub(crate) struct SubmitCommand {
     command: Command,
     /// The candidates before the receiver from which the sender gets no reply.
     silent_names: Vec<Name>,
+    /// Whether the sender has passed over no candidate, so that a slow receiver has a substitute.
+    is_first_choice: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,6 +112,10 @@ impl Request for SubmitCommand {
         // A leader that only the sender cannot reach is not replaced: the command is forwarded.
         let mut peers = view.get_peers(&std::mem::take(&mut self.silent_names));
         peers.retain(|peer| peer.get_health() == Health::Healthy);
+        if std::mem::take(&mut self.is_first_choice) {
+            // The sender has not heard that this node is slow.
+            peers.extend(find_substitute(view, self.partition));
+        }
         peers.extend(view.find_peer(&view.name));
         let submit = |peer: Arc<Peer>| match peer.is_self {
             true => self.decide_command(log, view).boxed(),
@@ -387,13 +393,15 @@ impl DepotLog {
         partition: Partition,
         command: Command,
     ) -> Outcome<Decision> {
-        let (candidates, sent_count) = (list_candidates(view, partition), &AtomicU32::new(0));
-        let submit = |peer: Arc<Peer>| {
+        let sent_count = &AtomicU32::new(0);
+        let submit = |candidates: &[Arc<Peer>], peer: Arc<Peer>| {
             let earlier = candidates.iter().take_while(|other| other.name != peer.name);
+            let is_first_choice = earlier.clone().next().is_none();
             let silent = earlier.filter(|other| other.get_health() != Health::Healthy);
             let silent_names = silent.map(|other| other.name.clone()).collect();
             let (sender, command) = (view.name.clone(), command.clone());
-            let request = SubmitCommand { partition, sender, command, silent_names };
+            let request =
+                SubmitCommand { partition, sender, command, silent_names, is_first_choice };
             sent_count.fetch_add(1, Ordering::Relaxed);
             self.rpc.call_peer(view, &peer, request).inspect(|outcome| {
                 if matches!(outcome, Err(Failure::NotSent(_))) {
@@ -402,6 +410,8 @@ impl DepotLog {
             })
         };
         for _ in 0..SUBMISSION_COUNT_MAX {
+            let candidates = list_candidates(view, partition);
+            let submit = |peer| submit(&candidates, peer);
             let round_trip = candidates.first().map(|leader| leader.get_round_trip());
             let grace = LEADER_GRACE
                 .saturating_sub(2 * round_trip.unwrap_or_default())
@@ -501,6 +511,10 @@ impl DepotLog {
                 && !matches!(failure, Failure::Restarted)
             {
                 return Err(failure.clone());
+            }
+            // Another ballot would preempt the substitute, to which the sender turns next.
+            if find_substitute(&self.rpc.get_view(), partition).is_some() {
+                break;
             }
             self.executor.sleep_with_jitter(BALLOT_BACKOFF * ballot_index).await;
         }

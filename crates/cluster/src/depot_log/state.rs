@@ -17,8 +17,12 @@ use crate::consensus::Proposer;
 use crate::executor::{Executor, SharedRuns};
 use crate::replica::Replica;
 use crate::replication::{LearnLog, Replicator};
-use crate::rpc::{Failure, Peers, Rpc, View};
+use crate::rpc::{Failure, Health, Peer, Peers, Rpc, View};
 use crate::storage::Storage;
+
+/// How long a replica comes last among the candidates after it has repeatedly been slow. A change of the leader costs
+/// two round trips, so it must not follow each short period of slowness.
+const DEMOTION_DURATION: Duration = Duration::from_secs(30);
 
 /// Asks the leader for a round that has `operation` after the numbers of `required_ids`.
 pub(super) struct Submission {
@@ -90,7 +94,8 @@ impl DepotLog {
 }
 
 /// Returns the replicas of `partition` in the order in which they should lead. Neighbors are at
-/// different sites, so the loss of a site costs one failover.
+/// different sites, so the loss of a site costs one failover. Slow replicas come last, unless they are
+/// the majority. All nodes hear of slowness, so their orders differ only briefly.
 pub(super) fn list_candidates(view: &View, partition: Partition) -> Peers {
     let site_count = view.get_active_sites().count();
     let mut candidates = BTreeMap::new();
@@ -100,5 +105,20 @@ pub(super) fn list_candidates(view: &View, partition: Partition) -> Peers {
             candidates.insert((rank, site_rank), view.get_peer(node));
         }
     }
-    candidates.into_values().collect()
+    let mut candidates = Vec::from_iter(candidates.into_values());
+    if 2 * candidates.iter().filter(|peer| was_slow(peer)).count() < candidates.len() {
+        candidates.sort_by_cached_key(|peer| was_slow(peer));
+    }
+    candidates
+}
+
+fn was_slow(peer: &Peer) -> bool {
+    peer.was_slow_twice_within(DEMOTION_DURATION)
+}
+
+/// Returns the healthy candidate that leads `partition` in place of this node, if this node has been slow.
+pub(super) fn find_substitute(view: &View, partition: Partition) -> Option<Arc<Peer>> {
+    view.find_peer(&view.name).filter(|own| was_slow(own))?;
+    let mut candidates = list_candidates(view, partition).into_iter();
+    candidates.find(|peer| peer.get_health() == Health::Healthy).filter(|peer| !peer.is_self)
 }

@@ -12,6 +12,7 @@ use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 
 use super::ancestry::VersionKey;
+use super::arrival::fetch_unless_found;
 use super::copy::Sources;
 use super::log_votes::{GetLogState, LogState};
 use super::reconcile::Roots;
@@ -155,7 +156,15 @@ impl Replicator {
             }
             tokio::time::sleep(Duration::from_millis(delay_ms)).await;
         }
-        self.ensure_changes(view, partition, ids, Some(source)).await
+        let fetch = Box::pin(self.ensure_changes(view, partition, ids.clone(), Some(source)));
+        let find = || async { Ok(self.has_few_changes(&ids).await?.then_some(())) };
+        fetch_unless_found(fetch, find).await
+    }
+
+    /// Returns whether `ids` are few enough to check on this thread, and this replica has all of them.
+    async fn has_few_changes(&self, ids: &[ChangeId]) -> Outcome<bool> {
+        Ok(ids.len() <= SHORT_ENTRY_COUNT
+            && self.list_missing_changes(ids.into()).await?.is_empty())
     }
 
     /// Applies the chosen log `head`: from the proposed entries if they lead to it, else from the
@@ -203,7 +212,16 @@ impl Replicator {
             {
                 suffix
             }
-            _ => Box::pin(self.fetch_suffix(view, partition, base, source)).await?,
+            _ => {
+                // The vote on this proposal may be fetching its changes, and then accepts it.
+                let find_accepted = || async {
+                    let mut suffix = self.get_log_state(partition)?.into_suffix();
+                    suffix.entries.retain(|entry| entry.previous.length < head.length);
+                    Ok((suffix.compute_head() == head).then_some(suffix))
+                };
+                let fetch = Box::pin(self.fetch_suffix(view, partition, base, source));
+                fetch_unless_found(fetch, find_accepted).await?
+            }
         };
         self.apply_log_entries(partition, suffix.entries).await.map(|()| true)
     }

@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod anti_entropy;
+mod arrival;
 mod catch_up;
 mod commit;
 mod copy;

@@ -61,8 +61,8 @@ pub(crate) struct Peer {
     progress_time: Mutex<Option<Instant>>,
     /// The last time at which the link was found to be congested.
     congestion_time: Mutex<Option<Instant>>,
-    /// The end of the last period for which the peer has announced that it is slow.
-    slowness_end_time: Mutex<Option<Instant>>,
+    /// The ends of the last period for which the peer has announced that it is slow, and of the one before.
+    slowness_end_times: Mutex<[Option<Instant>; 2]>,
     timeout_count: AtomicU64,
     /// See `run_background_transfer`.
     background_lock: ProgressLock,
@@ -87,7 +87,7 @@ impl Peer {
             raised_margin: Mutex::new(None),
             progress_time: Mutex::new(None),
             congestion_time: Mutex::new(None),
-            slowness_end_time: Mutex::new(None),
+            slowness_end_times: Mutex::default(),
             timeout_count: AtomicU64::new(0),
             background_lock: Default::default(),
             is_probing: AtomicBool::new(false),
@@ -130,17 +130,19 @@ impl Peer {
     }
 
     pub fn mark_slow(&self, period: Duration) {
-        *self.slowness_end_time.lock() = Some(Instant::now() + period);
+        let mut end_times = self.slowness_end_times.lock();
+        *end_times = [Some(Instant::now() + period), end_times[0]];
     }
 
     /// Returns whether the jobs or syncs of this peer, which may be this node, have lately been late. It
     /// may answer pings nonetheless. In an overloaded site, that is true of every node.
     pub fn is_slow(&self) -> bool {
-        self.was_slow_within(Duration::ZERO)
+        self.slowness_end_times.lock()[0].is_some_and(|time| Instant::now() < time)
     }
 
-    pub fn was_slow_within(&self, duration: Duration) -> bool {
-        self.slowness_end_time.lock().is_some_and(|time| Instant::now() < time + duration)
+    /// Returns whether two periods of slowness reach into the last `duration`. One may be a single stall.
+    pub fn was_slow_twice_within(&self, duration: Duration) -> bool {
+        self.slowness_end_times.lock()[1].is_some_and(|time| Instant::now() < time + duration)
     }
 
     /// Any reply bounds the round trip from above, so the estimate falls at once and rises slowly.

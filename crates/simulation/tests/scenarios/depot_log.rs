@@ -4,6 +4,7 @@ mod blocked_changes;
 mod lag;
 mod lagging_leaders;
 mod lock_enforcement;
+mod slow_replicas;
 
 use std::cell::Cell;
 use std::sync::Arc;
