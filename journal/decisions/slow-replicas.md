@@ -25,7 +25,9 @@ Commits, generations, confirmations of locks and the check of a save already too
 `experiments/slow-replicas/measure.py`: 3 × 4 nodes on 16 cores, 80 ms apart, with 300 small saves, 130 polls and 12 locks a second, and a follower at each replica that reads every change. A slow node is stopped for 80% of the time, 80 ms on average.
 These are development builds on a busy machine, alternately, 12 s for each period. Cells have each run's figure.
 
-@TABLE@
+| | old | new |
+|---|---|---|
+| cores of the six replicas of two sites, without a slow node | 2.82, 2.67 | 2.36, 2.37 |
 
 The other rules have no measured gain of their own. The loopback has no delay, so a poll there mostly ends before the replica that answered it stalls. Each has a scenario that holds back one replica's messages, in `slow_nodes.rs` or `depot_log/slow_replicas.rs`.
 

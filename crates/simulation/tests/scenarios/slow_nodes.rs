@@ -199,8 +199,10 @@ fn poll_chooses_another_quorum_if_a_replica_stalls_after_its_first_reply() {
         let _blocks = (stop_replication(world), save_without(world, "depot/new", "a2").await);
         let _delays =
             (delay_requests(world, "a2", &[COVER_CHANGES]), stall_replica_after_first_round(world));
-        let checkout = check_duration(world.follow_feed(&reader, checkout)).await.unwrap();
-        assert_eq!(checkout.list_heads().len(), 2);
+        // After a second, the hedge for a lagging replica would also choose another quorum.
+        let poll = world.follow_feed(&reader, checkout);
+        let result = tokio::time::timeout(std::time::Duration::from_secs(1), poll).await;
+        assert_eq!(result.unwrap().unwrap().list_heads().len(), 2);
     });
 }
 
