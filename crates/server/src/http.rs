@@ -4,7 +4,7 @@ mod range;
 mod request;
 mod response;
 
-pub use deltastore_system::{join_task, run_blocking};
+pub use deltastore_system::{join_task, run_blocking, run_scoped_task};
 pub use range::{Selection, select_range};
 pub use request::{
     CONTENT_MEMORY_FACTOR, RequestBody, SPOOL_MEMORY_BYTES, check_body_headers, convert_io_error,

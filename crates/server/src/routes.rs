@@ -81,6 +81,8 @@ pub struct Route {
     pub request: Payload,
     pub status: StatusCode,
     pub reply: Payload,
+    /// Whether the request ends when its client closes the connection.
+    pub is_cancellable: bool,
     fixed_length: usize,
 }
 
@@ -97,6 +99,7 @@ impl Route {
             request: Payload::Empty,
             status: StatusCode::NO_CONTENT,
             reply: Payload::Empty,
+            is_cancellable: false,
             fixed_length: path.find('{').unwrap_or(path.len()),
         }
     }
@@ -119,6 +122,10 @@ impl Route {
 
     fn with_reply(self, reply: Payload) -> Self {
         Self { status: StatusCode::OK, reply, ..self }
+    }
+
+    fn with_cancellation(self) -> Self {
+        Self { is_cancellable: true, ..self }
     }
 
     fn with_created<T: JsonSchema>(self) -> Self {
@@ -153,6 +160,7 @@ const DOWNLOAD_HEADERS: &[&str] = &["Range", "If-Range", "If-Match", "If-None-Ma
 fn list_file_routes() -> Vec<Route> {
     vec![
         route!(GET "/v1/files/{path}", Read, downloads::get_file)
+            .with_cancellation()
             .with_summary("Read the content of a version, or of the only head")
             .with_query::<VersionQuery>()
             .with_headers(DOWNLOAD_HEADERS)
@@ -351,6 +359,7 @@ fn list_transfer_routes() -> Vec<Route> {
             .with_request(describe_json::<ChangeRequest>())
             .with_created::<ChangeReply>(),
         route!(POST "/v1/read", Read, reads::read_contents)
+            .with_cancellation()
             .with_summary("Read many small versions, or chunks of any, whole or as encodings")
             .with_headers(&["Deltastore-Accept"])
             .with_request(describe_json::<ReadRequest>())
@@ -361,6 +370,7 @@ fn list_transfer_routes() -> Vec<Route> {
             .with_headers(&["Deltastore-Accept", "Range", "If-Range", "If-Match", "If-None-Match"])
             .with_reply(BINARY),
         route!(GET "/v1/chunks/{path}", Read, downloads::get_chunk)
+            .with_cancellation()
             .with_summary("Read 2 MiB of a version as a zstd frame")
             .with_query::<ChunkQuery>()
             .with_headers(DOWNLOAD_HEADERS)

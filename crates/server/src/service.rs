@@ -12,7 +12,7 @@ use deltastore_scheduler::{JobClass, JobContext, Phase, UserKey};
 use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, EXPECT};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Request};
+use hyper::{HeaderMap, Method, Request};
 use serde::de::DeserializeOwned;
 
 use crate::admission::{Admission, Permit};
@@ -192,6 +192,10 @@ impl Service {
 impl HttpService for Service {
     fn get_admission(&self) -> &Arc<Admission> {
         &self.admission
+    }
+
+    fn is_cancellable(&self, method: &Method, path: &str) -> bool {
+        find_route(method, path).is_some_and(|(_, route)| route.is_cancellable)
     }
 
     async fn dispatch_request(self: Arc<Self>, request: Request<Incoming>) -> Response {

@@ -10,4 +10,4 @@ pub use eviction::remove_oldest_files;
 pub use flights::{Flights, Leader};
 pub use positional_io::{read_exact_at, write_all_at};
 #[cfg(feature = "tokio")]
-pub use tasks::{join_task, run_blocking};
+pub use tasks::{join_task, run_blocking, run_scoped_task};

@@ -262,12 +262,12 @@ pub async fn read_contents(call: &mut Call) -> HandlerResult {
     });
     let read_group = move |group: ReadGroup| {
         let reader = reader.clone();
-        join_task(tokio::spawn(context.clone().run_async(async move {
+        run_scoped_task(context.clone().run_async(async move {
             let buffers = reader.read_frames(group).await;
             let buffers =
                 if compresses { vec![compress_frames(&buffers.concat())?] } else { buffers };
             Result::Ok(stream::iter(buffers.into_iter().map(Ok)))
-        })))
+        }))
     };
     let frames = stream::iter(groups).map(read_group).buffer_unordered(CONCURRENT_GROUP_COUNT);
     let body = ResponseBody::from_stream(frames.try_flatten().boxed());
