@@ -12,17 +12,25 @@ use crate::login;
 
 /// Enough to receive from a site's nodes in parallel; hashing and file I/O use blocking threads.
 const WORKER_THREAD_COUNT_MAX: usize = 8;
+/// On busy cores, each thread delays a short command. See `journal/decisions/command-threads.md`.
+const SHORT_COMMAND_THREAD_COUNT: usize = 2;
 /// The longest wait for the runtime's threads to exit, which only `terminate_process` needs.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(if cfg!(windows) { 2 } else { 0 });
 
 pub struct Context {
     pub json: bool,
+    thread_count_max: usize,
     runtime: OnceLock<Runtime>,
 }
 
 impl Context {
     pub fn new(json: bool) -> Self {
-        Self { json, runtime: OnceLock::new() }
+        Self { json, thread_count_max: WORKER_THREAD_COUNT_MAX, runtime: OnceLock::new() }
+    }
+
+    /// Like `new`, for a command that mostly ends within a second.
+    pub fn for_short_command(json: bool) -> Self {
+        Self { thread_count_max: SHORT_COMMAND_THREAD_COUNT, ..Self::new(json) }
     }
 
     /// Returns a client for the settings in the environment or of `deltastore login`.
@@ -46,7 +54,7 @@ impl Context {
         let runtime = self.runtime.get_or_init(|| {
             let core_count = std::thread::available_parallelism().map_or(1, usize::from);
             tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(core_count.min(WORKER_THREAD_COUNT_MAX))
+                .worker_threads(core_count.min(self.thread_count_max))
                 .enable_all()
                 .build()
                 .expect("the operating system refused to start the runtime's threads")

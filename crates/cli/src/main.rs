@@ -126,7 +126,13 @@ fn main() -> ExitCode {
         Command::Proxy(_) => {}
         _ => deltastore_client::set_activity_observer(activity::report_activity),
     }
-    let context = Context::new(arguments.json);
+    let context = match &arguments.command {
+        Command::Workspace(workspace::Command::Clone(_) | workspace::Command::Import(_)) => {
+            Context::new(arguments.json)
+        }
+        Command::Workspace(_) => Context::for_short_command(arguments.json),
+        _ => Context::new(arguments.json),
+    };
     let status = run_command(arguments.command, &context)
         .unwrap_or_else(|error| exit_status::report_error(&error, context.json));
     context.shut_down();
