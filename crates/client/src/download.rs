@@ -7,6 +7,7 @@ mod cached;
 mod memory;
 mod output;
 mod partial;
+mod recent_owners;
 mod removal;
 mod served;
 mod spool;
@@ -299,6 +300,9 @@ impl Client {
             }],
             false => plan_batches(&topology, items),
         };
+        if !is_short {
+            self.record_keys(&topology, batches.iter().map(|batch| batch.storage_key));
+        }
         let create_route = if is_short { Route::OpenConnection } else { Route::FirstChunk };
         let (progress, limits) = (progress.clone(), Limits::default());
         let set = Arc::new(DownloadSet {
@@ -443,14 +447,7 @@ impl Client {
 /// Runs `future` as a task, so that several cores copy from the sockets. It is aborted if the caller
 /// is dropped.
 async fn run_task<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> T {
-    let mut tasks = tokio::task::JoinSet::new();
-    tasks.spawn(JobContext::get_current().run_async(future));
-    match tasks.join_next().await.expect("the set has one task") {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and drops the caller next.
-        Err(_) => std::future::pending().await,
-    }
+    deltastore_system::run_scoped_task(JobContext::get_current().run_async(future)).await
 }
 
 #[cfg(test)]

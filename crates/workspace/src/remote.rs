@@ -103,6 +103,7 @@ pub trait Cluster {
     async fn is_content_lost(&self, path: &FilePath, id: VersionId) -> Result<bool>;
     async fn repair_content(&self, version: &VersionReference, input: UploadInput) -> Result<()>;
     async fn read_bytes(&self, version: &VersionReference) -> Result<Bytes>;
+    fn prepare_downloads(&self) {}
     async fn download_files(
         &self,
         downloads: Vec<Download>,

@@ -104,6 +104,11 @@ async fn race_handshakes<F: Future<Output = bool>>(
 }
 
 impl Transport {
+    /// Opens a connection for a later request to `endpoint`, in the background.
+    pub fn connect_ahead(&self, endpoint: Arc<Endpoint>) {
+        tokio::spawn(self.connections.connector.clone().open_connection(endpoint));
+    }
+
     /// Moves the second of `endpoints` ahead of the first if the handshake of that is late.
     pub async fn select_responsive_node(&self, endpoints: &mut [Arc<Endpoint>]) {
         // As a task, a handshake that loses still ends, and serves a later request.

@@ -90,6 +90,7 @@ pub async fn sync_files(
 ) -> Result<SyncReport> {
     let command = if options.is_exact { Command::Discard(selection) } else { Command::Sync };
     admit_command(workspace, Some(depot), command).await?;
+    depot.cluster.prepare_downloads();
     recover_locks(workspace, depot).await?;
     let listing = prefetch_locks(depot, workspace.state.get_locks()?);
     let (listing, report) =

@@ -186,6 +186,10 @@ impl Cluster for Connection<'_> {
         self.client.read_bytes(version).await
     }
 
+    fn prepare_downloads(&self) {
+        self.client.prepare_downloads();
+    }
+
     async fn download_files(
         &self,
         downloads: Vec<Download>,
