@@ -38,7 +38,7 @@ By the code, a directory of 20 files takes two HTTP requests, and 18 calls betwe
 | One call to each owner, and the old path for whatever that does not deliver | Built. |
 
 The owner serves each content as it serves a single chunk, so its checks are the same. The gathering node checks the purges of each version and of its chain, and shares the cache of single chunks.
-A suspected owner ends the call at once, and a late one starts the single reads within the budget of hedges.
+An owner that has announced its slowness gets no such call. A suspected owner ends the call at once, and a late one starts the single reads within the budget of hedges.
 
 ## What it costs
 

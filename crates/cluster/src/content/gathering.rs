@@ -71,7 +71,8 @@ impl ContentReader {
             let owner = owner.and_then(|name: &deltastore_model::Name| view.find_peer(name));
             async move {
                 let (indexes, versions): (Vec<_>, Vec<_>) = group.into_iter().unzip();
-                let results = match owner.filter(|owner| !owner.is_self) {
+                let results = match owner.filter(|owner| !owner.is_self && !view.is_avoided(owner))
+                {
                     Some(owner) => self.read_at_owner(view, &owner, &versions).await,
                     None => self.read_remaining(&versions, Vec::new()).await,
                 };

@@ -7,6 +7,7 @@ use deltastore_simulation::request_kind::{READ_CHUNK, READ_SHORT_CHUNKS};
 use deltastore_simulation::{IntentEntry, World, get_elapsed_time};
 
 use crate::busy_depot::count_requests;
+use crate::slow_owner::{end_job_delays, stall_machines};
 use crate::support::*;
 
 /// Longer than the stalls that the simulation gives a few jobs, and shorter than a call's timeout.
@@ -64,6 +65,18 @@ fn batch_does_not_wait_for_a_slow_or_dead_owner() {
             assert!(duration_ms < DURATION_MS_MAX, "duration_ms={duration_ms}");
         });
     }
+}
+
+#[test]
+fn batch_leaves_an_avoided_owner_to_the_single_reads() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let versions = save_owned_files(world, "a2", 3).await;
+        sleep_ms(5000).await;
+        stall_machines(world, &[world.get_machine("a2")]).await;
+        let read = read_all(world, &versions);
+        assert_eq!(count_requests(world, ("a", READ_SHORT_CHUNKS), read).await, 0);
+        end_job_delays(world);
+    });
 }
 
 #[test]

@@ -25,7 +25,7 @@ async fn save_file(world: &World) -> EditedFile {
 
 /// Delays the jobs of `machines`, which are catalog replicas, and has each sync a commit. So they are
 /// slow for `STALL_DURATION`, even if later jobs are not delayed.
-async fn stall_machines(world: &World, machines: &[Arc<Machine>]) {
+pub async fn stall_machines(world: &World, machines: &[Arc<Machine>]) {
     machines.iter().for_each(|machine| machine.set_job_delay(STALL_DURATION));
     let path = FilePath::parse("depot/deleted").unwrap();
     let entry = IntentEntry { path, parents: Vec::new(), content: None, copied_from: None };
@@ -33,7 +33,7 @@ async fn stall_machines(world: &World, machines: &[Arc<Machine>]) {
     sleep_ms(1500).await;
 }
 
-fn end_job_delays(world: &World) {
+pub fn end_job_delays(world: &World) {
     world.list_site_machines("a").iter().for_each(|machine| machine.set_job_delay(Duration::ZERO));
 }
 
