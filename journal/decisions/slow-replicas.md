@@ -28,8 +28,16 @@ These are development builds on a busy machine, alternately, 12 s for each perio
 | | old | new |
 |---|---|---|
 | cores of the six replicas of two sites, without a slow node | 2.82, 2.67 | 2.36, 2.37 |
+| lock without a slow node: p50, p90, mean of the slowest 2%, in ms | 169, 174, 182; 169, 172, 175 | 170, 175, 179; 170, 175, 184 |
+| lock beside a slow leader | 422, 931, 1,791; 524, 1,178, 1,542 | 311, 815, 1,188; 362, 729, 1,461 |
+| poll beside that leader | 3, 4, 9; 3, 6, 53 | 3, 7, 257; 3, 14, 20 |
+| poll beside another slow replica | 3, 6, 12; 2, 4, 8 | 3, 6, 11; 2, 4, 10 |
 
-The other rules have no measured gain of their own. The loopback has no delay, so a poll there mostly ends before the replica that answered it stalls. Each has a scenario that holds back one replica's messages, in `slow_nodes.rs` or `depot_log/slow_replicas.rs`.
+The replicas use a seventh less CPU time, probably all from the followers' reads. **Locks beside a slow leader still take twice their usual time**: a stopped process has few pending jobs, so it rarely announces slowness.
+A build that demoted after one announcement gave a median of 186 ms against 301, in one run with stops of 40 ms. In the simulation, where the leader's jobs take 800 ms, the median is below 400 ms once it is replaced.
+All runs preceded the probe of the cores, and the rule that a fallback holder acts for a slow owner.
+
+The other rules have no measured gain of their own, and the tail of polls beside a slow leader was worse in one run. The loopback has no delay, so a poll there mostly ends before the replica that answered it stalls. Each has a scenario that holds back one replica's messages, in `slow_nodes.rs` or `depot_log/slow_replicas.rs`.
 
 A release build's profile of the replicas is flat: waking threads takes 14%, `memmove` 3%, and no other function 1.5%.
 
@@ -42,12 +50,12 @@ Not built. By hand, with a release build of the old code: each replica of site a
 | a half | 0.76 to 0.99 | 7, 43, 170; 6, 23, 77 | 175, 223, 309; 175, 200, 278 | 320, 735, 970; 303, 590, 849 |
 | 1% | 0.36 to 0.49 | 3, 6, 15; 4, 11, 21 | 170, 180, 200; 174, 341, 728 | 358, 672, 835; 2,527, 3,750, 4,348 |
 
-Polls gain a factor of two to eleven once a replica's cores are saturated. But in the second run the fourth node was saturated instead, and everything else lost. So a fixed share is wrong for some load, and would move stored contents at an upgrade.
+The p90 of polls falls by a factor of two to seven once a replica's cores are saturated. But in the second run the fourth node was saturated instead, and everything else lost. So a fixed share is wrong for some load, and would move stored contents at an upgrade.
 A saturated replica announces its slowness, and its contents then go to their fallback holders for a while. That is the same relief, only while it is needed. It was not measured with this script.
 
 ## What failed
 
-- A demotion after one announcement. One stalled sync with four waiters is enough for that, and each change of the leader costs the locks in flight two round trips.
+- A demotion after one announcement reacts sooner. But one stalled sync with four waiters is enough for that, and each change of the leader costs the locks in flight two round trips. `overlapping_rounds_need_no_fetches` failed with it, for a reason that was not traced.
 - "A preempted leader gives up if any earlier candidate is healthy" failed locks while the leader was cut from its own site. Only a slow one gives up.
 - The first second attempt of a pin did not check its quorum, and repeated the copy to the same replica.
 - I expected polls to be the larger loss. With clients at healthy replicas they were nearly unharmed already, and the leader was the cost.
@@ -63,6 +71,6 @@ A saturated replica announces its slowness, and its contents then go to their fa
 ## What stands in the way
 
 - Later pages of a listing or log wait for their one replica, and so does the first poll after a listing of several pages. A page of a tag waits for all three.
-- A replica that is slow without announcing it keeps the lead, and a handover takes two announcements, which are at least a second apart.
+- A replica that is slow without announcing it, such as one that is stopped again and again, keeps the lead, and a handover takes two announcements, which are at least a second apart.
 - A round waits for a WAN fetch whenever both other sites lack one of its changes, as they do beside a slow holder.
 - A poll that a client sends to the slow replica waits for the client's own second attempt.
