@@ -348,4 +348,22 @@ mod tests {
         );
         assert_eq!(received, Ok(()));
     }
+
+    #[tokio::test]
+    async fn background_jobs_of_an_avoided_node_share_one_thread_until_it_recovers() {
+        let executor = Executor::new(Arc::new(SystemHost::new()), JobQueues::new(1 << 30));
+        let target = Arc::new(());
+        let is_serial = |class| {
+            let job = |(): &()| deltastore_scheduler::is_pool_thread();
+            JobContext::from_class(class).run_async(executor.run_content_job(&target, 8 << 20, job))
+        };
+        executor.lateness.set_avoided(true);
+        assert!(is_serial(JobClass::Repair).await);
+        let _permit = executor.serial_permit.acquire().await;
+        let mut waiting = pin!(is_serial(JobClass::Repair));
+        assert!(futures::poll!(&mut waiting).is_pending());
+        assert!(!is_serial(JobClass::Save).await);
+        executor.lateness.set_avoided(false);
+        assert!(!waiting.await);
+    }
 }
