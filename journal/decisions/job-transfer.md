@@ -9,7 +9,7 @@ On separate machines, disks also stall by themselves for 2 to 8 s, and a save th
 
 One mechanism replaces the hedged uploads, their size limit, their refunds and their memory of late owners.
 
-1. After 60 ms and 20 ns for each byte of the change, the origin *offers* the job to the first fallback holder. It repeats a declined offer after twice the time, four times at most, and makes none to a slow node.
+1. After 60 ms and 20 ns for each byte of the change, the origin *offers* the job to the first fallback holder. It repeats a declined offer after twice the time, four times at most, and makes none to a node that requests pass over.
 2. The fallback accepts unless a job waits in that queue, one of its own jobs or syncs is overdue, it lacks a base of 256 KiB or more, or its budget is spent.
 3. The origin sends it the upload, and cancels the owner's job without waiting. A job that has not begun leaves its queue. One that runs goes on, and may still win.
 4. The first receipt counts. The loser's insert ends, but it pushes nothing more to the other sites. If the fallback fails, the owner is asked again.
@@ -42,13 +42,29 @@ An earlier run of five rounds had, without and with transfers, 401 and 457 ms in
 
 **So a transfer gains only where the owner needs seconds.** A promotion and an insert on a cold base take as long as an owner with a full queue or half a core, and the handoff costs five times the save. Hence the 20 ns.
 
-FINAL
+With 20 ns and the default budget, which 4,096 small saves had filled to a third:
+
+| | passing over | both |
+|---|---|---|
+| burst | 337, 443, 418 | 348, 323, 374 |
+| | 2.1, 2.4, 2.1 | 2.2, 2.1, 2.2 |
+| cores | 269, 260, 282 | 246, 261, 292 |
+| | 0.9, 0.8, 0.9 | 0.8, 0.8, 0.9 |
+| disk | 2,162, 2,163, 2,165 | **974, 1,032, 959** |
+| | 1.2, 1.3, 1.2 | 4.4, 4.1, 4.0 |
+
+The longest save of a disk round took 1.7 to 1.9 s in place of 3.1, and that no longer depends on the length of the stall. The other rounds differ by noise: their CPU time shows no transfer. *Passing over* has no transfer of small uploads either.
+
+**Uniform overload** has one valid pair of runs: `standard-load --multiple 0.35` on six cores, which is 1.9 times the standard load for each core. Without and with transfers, the p90 of wait / limit was 3.0 and 2.5 for `save`, 2.3 and 1.9 for
+replayed saves, and the nodes took 20.6 and 19.0 CPU ms/MB. That shows no harm and no gain. Three other runs were spoiled, because the machine ran out of memory. The standard load with `--fault slow` and `--fault stall` was not compared.
+All of these builds preceded the probe of the cores, and made no offer to any node that had announced itself as slow.
 
 ## Wrong guesses
 
 - **That the job queue is where a save waits.** At twice the standard load on 16 cores the queues' waits were negligible, and no `save` ran longer than 1.7 s. Its waits of 5 to 16 s passed before the command started: the generator counts the wait for the
   same artist's earlier work, which includes writing and hashing files at idle priority on the clients' saturated cores. That is probably also what the [saves of 4.5 and 5 s](../measurements/standard-load.md) were; their traces no longer exist.
 - **That cancelling the owner's job makes a transfer free.** The owner's insert is the smallest part. It rebuilds the content anyway, in its repair, and each promoted link in the handoff.
+- **That a slow fallback should get no offer.** One sync of 400 ms makes a node slow for 2 s, and in a scenario a save then waited for a far slower owner. Only a node that is passed over, and so has no work to be late with, is left out.
 - **That a late hint doubles a cold save, and that the insert can cancel it.** The first half holds: the FBX takes 771 CPU ms without a hint, 941 with one a second ahead, and 1,239 with one just before it. But cancelling a hint whose job has not begun left 1,327,
   and was dropped. The job has probably begun by then, and is opening the chain: it takes the cache's placeholder, for which the insert waits, only after that.
 
