@@ -55,9 +55,23 @@ With 20 ns and the default budget, which 4,096 small saves had filled to a third
 
 The longest save of a disk round took 1.7 to 1.9 s in place of 3.1, and that no longer depends on the length of the stall. The other rounds differ by noise: their CPU time shows no transfer. *Passing over* has no transfer of small uploads either.
 
-**Uniform overload** has one valid pair of runs: `standard-load --multiple 0.35` on six cores, which is 1.9 times the standard load for each core. Without and with transfers, the p90 of wait / limit was 3.0 and 2.5 for `save`, 2.3 and 1.9 for
-replayed saves, and the nodes took 20.6 and 19.0 CPU ms/MB. That shows no harm and no gain. Three other runs were spoiled, because the machine ran out of memory. The standard load with `--fault slow` and `--fault stall` was not compared.
-All of these builds preceded the probe of the cores, and made no offer to any node that had announced itself as slow.
+**Uniform overload is not settled.** The runs are `standard-load --multiple 0.35` on six cores, which is 1.9 times the standard load for each core. Build A offers after 8 ns for each byte, and can turn transfers off. Build B has 20 ns, and later commits of others.
+
+| seed | build | transfers | p90 of wait / limit: `save`; replayed saves | CPU ms/MB |
+|---|---|---|---|--:|
+| 1 | A | off | 3.0; 2.3 | 20.6 |
+| 1 | B | on | 2.5; 1.9 | 19.0 |
+| 2 | A | off | 11.2; 6.7 | 21.2 |
+| 2 | A | off, at the same time as the next | 32.5; 11.5 | 25.7 |
+| 2 | A | on | 12.6; 10.3 | 27.0 |
+| 2 | B | on, while the machine ran out of memory | 386; 291 | 53.5 |
+| 2 | B | on | **88.6; 25.6** | **63.6** |
+
+One build with and without transfers shows no harm. But B collapsed in both runs of seed 2, with failed requests, and it was not run without transfers. The last run had 17 traced offers between nodes, and 691 rebuilds of contents that a holder already had.
+656 of those belong to changes that their client sent to two or three nodes: each further `Replicate` makes its holder rebuild the content from a cold chain. The runs without transfers had 174 and 355 such rebuilds. Whether transfers start that feedback is unknown.
+
+Two runs at a higher rate were killed for lack of memory. The standard load with `--fault slow` and `--fault stall` was not compared. All of these builds preceded the probe of the cores, made no offer to any node that had announced itself as slow,
+and, from *passing over* on, had the cancellation of hints below, which was dropped.
 
 ## Wrong guesses
 
