@@ -21,7 +21,7 @@ The catalog's commits and the lock check already take the first quorum, and the 
 
 ## A hedged request to the fallback holder
 
-The [transfer of jobs](job-transfer.md) has since replaced this.
+A [transfer of jobs](job-transfer.md) could replace this, but is not applied.
 
 The first fallback holder has a [spare copy](spare-copies.md) of the base. If the owner has not answered in 60 ms plus 14 ns for each byte of the change, the origin sends it the same request, and takes the first receipt.
 That applies only to a content that has at most 4 MiB together with its parent.

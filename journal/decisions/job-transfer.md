@@ -7,6 +7,11 @@ On separate machines, disks also stall by themselves for 2 to 8 s, and a save th
 
 ## Decision
 
+**It is not applied**; the code is `experiments/job-transfer/job-transfer.patch`. It halves the wait beside a disk that stalls for 3 s, and gains nothing in the two other cases. Against it, a build with it collapsed under a uniform overload (below),
+and with it one of the simulation's seeds 300 to 347 has a violation, which was not traced. Without it those seeds pass. Both must be explained first.
+
+## Design
+
 One mechanism replaces the hedged uploads, their size limit, their refunds and their memory of late owners.
 
 1. After 60 ms and 20 ns for each byte of the change, the origin *offers* the job to the first fallback holder. It repeats a declined offer after twice the time, four times at most, and makes none to a node that requests pass over.

@@ -59,7 +59,7 @@ pub struct Settings {
     /// A change with this many entries is staged before its commit. Only tests change it.
     #[serde(skip)]
     pub staged_entry_count_min: usize,
-    /// The stored bytes that pay for one byte of work of a transferred job. Only tests change it.
+    /// The uploads that pay for one hedged request that loses. Only tests change it.
     #[serde(skip)]
     pub hedge_cost: u64,
 }
@@ -126,7 +126,7 @@ impl Default for Settings {
             repair_queue_length: 100_000,
             overlapped_change_count: 100_000,
             staged_entry_count_min: 4096,
-            hedge_cost: 4,
+            hedge_cost: 32,
         }
     }
 }

@@ -81,7 +81,6 @@ pub mod request_kind {
     pub const LIST_ENCODINGS: u8 = 176;
     pub const DESCRIBE_ENCODINGS: u8 = 177;
     pub const READ_PIECES: u8 = 178;
-    pub const STORE_BATCH: u8 = 191;
     pub const GET_SINGLE_HEADS: u8 = 210;
 }
 

@@ -39,8 +39,8 @@ fn estimate_memory_bytes(size: u64) -> u64 {
 /// the higher limit, so that a save that has begun can finish. Replication is never refused.
 #[derive(Clone, Copy)]
 pub(crate) enum SaveStep {
-    /// An insert that its late owner would make otherwise.
-    Transfer = 1,
+    /// An insert that another holder is making too.
+    Hedge = 1,
     Signature = 24,
     Insert = 64,
 }

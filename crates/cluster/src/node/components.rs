@@ -39,7 +39,7 @@ use crate::replica::Replica;
 use crate::replication::{LogReplicas, Replicator, StagedChanges, VersionCache};
 use crate::restore::Restorer;
 use crate::rpc::{Rpc, View};
-use crate::save::{JobRegistry, SaveCoordinator, SaveParticipant};
+use crate::save::{SaveCoordinator, SaveParticipant, UploadHedgeBudget};
 use crate::settings::Settings;
 use crate::status::StatusReporter;
 use crate::storage::Storage;
@@ -163,11 +163,10 @@ define_components! {
 
         // Saves, and the operations of operators.
         participant: SaveParticipant = [executor, rpc, store, replicator, holder, payloads,
-            exporter, push_sender, push_receiver, fetcher, fallback],
-            JobRegistry::new(settings.hedge_cost), settings.get_inline_bytes_max();
+            exporter, push_sender, push_receiver, fetcher, fallback], settings.get_inline_bytes_max();
         coordinator: SaveCoordinator = [executor, rpc, store, version_cache, replicator,
             catalog_reader, depot_log, purged, holder, payloads, push_sender],
-            settings.get_inline_bytes_max(),
+            UploadHedgeBudget::new(settings.hedge_cost), settings.get_inline_bytes_max(),
             blake3::derive_key("deltastore change id 1", &options.secret);
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];

@@ -47,8 +47,8 @@ use crate::rpc::{
     encode_value, read_context,
 };
 use crate::save::{
-    AcknowledgeCopies, CancelUpload, CommitAtSite, EnsureIdSecret, OfferJob, Replicate,
-    ReplicateBatch, StoreBatch, StoreContent,
+    AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, ReplicateBatch, StoreBatch,
+    StoreContent,
 };
 use crate::slowness::AnnounceSlowness;
 use crate::status::GetStatus;
@@ -200,8 +200,6 @@ define_request_kinds! {
     215 => CountRestamps at trees,
     191 => StoreBatch at participant,
     192 => ReplicateBatch at participant,
-    193 => OfferJob at participant,
-    194 => CancelUpload at participant,
     220 => ListLinks at exporter,
     221 => ExportLink at exporter,
 }

@@ -51,8 +51,6 @@ pub(crate) enum Failure {
     /// Only a new receipt from the sender's site lets the commit succeed.
     #[error("the term of a receipt of node={0} has ended")]
     TermEnded(String),
-    #[error("an upload was transferred to another holder")]
-    Cancelled,
 }
 
 impl Failure {
@@ -60,11 +58,7 @@ impl Failure {
     pub fn is_final(&self) -> bool {
         matches!(
             self,
-            Self::Refused(_)
-                | Self::NewerLayout(_)
-                | Self::OwnerDown
-                | Self::TermEnded(_)
-                | Self::Cancelled
+            Self::Refused(_) | Self::NewerLayout(_) | Self::OwnerDown | Self::TermEnded(_)
         )
     }
 

@@ -11,11 +11,10 @@ use deltastore_store::{ContentInput, ContentStore, Encoded, InsertRequest};
 use futures::stream::{self, StreamExt};
 use serde::{Deserialize, Serialize};
 
-use super::job_transfer::offer_batch;
 use super::participant::{Replicate, SaveParticipant, WINDOW_KIB};
 use crate::content::{BULK_BYTES_MIN, ContentId, ContentName, Payload, Transfer};
 use crate::executor::{SaveStep, compute_step_length};
-use crate::rpc::{Failure, Outcome, Request, Rpc, View};
+use crate::rpc::{Outcome, Request, Rpc, View};
 use crate::terms::Receipt;
 
 /// A batch to another site ends at this sum of `compute_weight`.
@@ -129,14 +128,7 @@ pub(super) async fn store_batch(
     if view.is_avoided(&owner) {
         return vec![None; upload_count];
     }
-    let (key, batch) = (uploads[0].key, StoreBatch { partition, uploads });
-    let size = batch.get_work_bytes();
-    let outcome = tokio::select! {
-        biased;
-        outcome = rpc.call_holder(view, &owner, 0, batch) => outcome,
-        Some(()) = offer_batch(rpc, view, key, size) => Err(Failure::Cancelled),
-    };
-    match outcome {
+    match rpc.call_holder(view, &owner, 0, StoreBatch { partition, uploads }).await {
         Ok((receipt, names)) if names.len() == upload_count => {
             names.into_iter().map(|name| Some((name?, receipt.clone()))).collect()
         }

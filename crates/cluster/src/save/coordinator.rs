@@ -6,6 +6,7 @@ use deltastore_model::Partition;
 use derive_new::new;
 use tokio::sync::OnceCell;
 
+use super::hedging::UploadHedgeBudget;
 use crate::catalog::CatalogReader;
 use crate::content::{ContentName, Holder, PayloadLease, Payloads, PushSender, Transfer};
 use crate::depot_log::DepotLog;
@@ -48,6 +49,7 @@ pub(crate) struct SaveCoordinator {
     pub(super) holder: Arc<Holder>,
     pub(super) payloads: Arc<Payloads>,
     pub(super) push_sender: Arc<PushSender>,
+    pub(super) hedge_budget: UploadHedgeBudget,
     pub(super) inline_bytes_max: usize,
     /// Derived from the cluster's current secret, and so the same on all nodes.
     pub(super) id_secret: [u8; 32],

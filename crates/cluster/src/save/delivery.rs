@@ -132,7 +132,8 @@ impl SaveCoordinator {
             let replicate = |peer: Arc<Peer>| {
                 tracker.track_call(self.rpc.call_peer(view, &peer, request.clone()))
             };
-            return Ok(vec![request.try_site_holders(&self.rpc, (view, site), replicate).await?]);
+            let (holders, size) = (view.get_holders(site, held.name.key), held.name.content.size);
+            return Ok(vec![self.rpc.try_holders(holders, size, replicate).await?]);
         }
         let request = Box::pin(self.prepare_commit(&delivery, site)).await?;
         let receivers = request.list_receivers(view, site, record);

@@ -15,7 +15,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::batches::send_batch;
-use super::job_registry::{JobRegistry, UploadId, UploadJob};
 use crate::content::{
     AcknowledgementStart, BULK_BYTES_MIN, BaseUse, ContentId, ContentName, Exporter, Fallback,
     Fetcher, Holder, INTERACTIVE_SAVE_BYTES_MAX, OfferedEncoding, OutgoingPush, Payload,
@@ -50,6 +49,8 @@ pub(crate) struct StoreContent {
     pub returns_transfer: bool,
     /// See `Upload`.
     pub can_resend: bool,
+    /// Whether the owner is storing it too. The receiver then neither queues it nor fetches its base.
+    pub is_hedged: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -78,48 +79,27 @@ impl Request for StoreContent {
         participant: &Arc<SaveParticipant>,
         view: &Arc<View>,
     ) -> Outcome<Self::Reply> {
-        let job = participant.jobs.register_upload(self.get_upload_id());
-        participant.jobs.record_job(self.size);
+        let Self { key, parent, expected_hash, .. } = self;
         participant.check_site_contact(view, self.partition, self.returns_transfer).await?;
         let start = participant.holder.begin_acknowledgement()?;
-        // A cancelled upload takes its push too, which would hold its memory until it expires.
-        let received = Box::pin(participant.push_receiver.receive_upload(&self.payload)).await;
-        let pushed = received.and_then(|received| self.convert_push(received, &job));
-        tokio::select! {
-            biased;
-            () = job.wait_until_cancelled() => Err(Failure::Cancelled),
-            outcome = self.run_job(participant, view, start, &job, pushed) => outcome,
-        }
-    }
-}
-
-/// An upload that has reached its holder.
-struct LocalUpload {
-    job: Arc<UploadJob>,
-    input: ContentInput,
-    hash: Option<ContentHash>,
-    /// Whether this node has encoded it.
-    is_final: bool,
-    forwarded: Option<OutgoingPush>,
-}
-
-impl StoreContent {
-    async fn run_job(
-        &self,
-        participant: &Arc<SaveParticipant>,
-        view: &Arc<View>,
-        start: AcknowledgementStart,
-        job: &Arc<UploadJob>,
-        pushed: Option<LocalUpload>,
-    ) -> Outcome<StoredContent> {
-        let Self { key, parent, expected_hash, .. } = *self;
-        if let Some(upload) = pushed {
+        if let Some(received) =
+            Box::pin(participant.push_receiver.receive_upload(&self.payload)).await
+            && let Some(upload) = self.convert_push(received)
+        {
             match Box::pin(self.store_upload(participant, view, start, upload)).await {
                 Ok(stored) => return Ok(stored),
                 Err(failure) => tracing::debug!(%failure, "a pushed upload was not stored"),
             }
         }
-        participant.executor.admit_step(SaveStep::Insert, self.get_job_bytes())?;
+        let step = if self.is_hedged { SaveStep::Hedge } else { SaveStep::Insert };
+        participant.executor.admit_step(step, self.get_job_bytes())?;
+        let lacks_base = |parent: Content| {
+            parent.size >= BULK_BYTES_MIN
+                && !participant.holder.has_readable_content((key, parent.hash))
+        };
+        if self.is_hedged && parent.is_some_and(lacks_base) {
+            return Err(Failure::MissingBase);
+        }
         if let Some(parent) = parent {
             let is_delta = self.encoding_base.flatten().is_some();
             let base_use = if is_delta { BaseUse::Checksum } else { BaseUse::Rebuild };
@@ -132,26 +112,32 @@ impl StoreContent {
             Some(base) => ContentInput::Encoded(Encoded { base, blob }),
         };
         let create_upload = || LocalUpload {
-            job: job.clone(),
             input: input.clone(),
             hash: expected_hash,
             is_final: false,
             forwarded: None,
         };
         match (self.store_upload(participant, view, start, create_upload()).await, parent) {
-            (Err(Failure::MissingBase), Some(content)) => {
+            (Err(Failure::MissingBase), Some(content)) if !self.is_hedged => {
                 Box::pin(self.obtain_base(participant, view, content, &input)).await?;
                 Box::pin(self.store_upload(participant, view, start, create_upload())).await
             }
             (outcome, _) => outcome,
         }
     }
+}
 
-    pub(super) fn get_upload_id(&self) -> UploadId {
-        (self.key, self.size, self.expected_hash)
-    }
+/// An upload that has reached its holder.
+struct LocalUpload {
+    input: ContentInput,
+    hash: Option<ContentHash>,
+    /// Whether this node has encoded it.
+    is_final: bool,
+    forwarded: Option<OutgoingPush>,
+}
 
-    pub(super) fn get_job_bytes(&self) -> u64 {
+impl StoreContent {
+    fn get_job_bytes(&self) -> u64 {
         self.size.max(self.parent.map_or(0, |parent| parent.size))
     }
 
@@ -186,7 +172,7 @@ impl StoreContent {
     }
 
     /// Returns `None` if the push was planned for another save, or has encoded other bytes.
-    fn convert_push(&self, received: ReceivedPush, job: &Arc<UploadJob>) -> Option<LocalUpload> {
+    fn convert_push(&self, received: ReceivedPush) -> Option<LocalUpload> {
         let ReceivedPush { plan: PushPlan { key, base, .. }, blob, raw_hash, forwarded, .. } =
             received;
         let hash = raw_hash.or(self.expected_hash);
@@ -194,7 +180,7 @@ impl StoreContent {
             && self.encoding_base == raw_hash.is_none().then_some(base)
             && self.expected_hash.is_none_or(|expected| hash == Some(expected));
         let (input, is_final) = (ContentInput::Encoded(Encoded { base, blob }), raw_hash.is_some());
-        is_usable.then_some(LocalUpload { job: job.clone(), input, hash, is_final, forwarded })
+        is_usable.then_some(LocalUpload { input, hash, is_final, forwarded })
     }
 
     async fn store_upload(
@@ -256,8 +242,8 @@ impl Replicate {
         view: &Arc<View>,
         site: &Site,
     ) -> Outcome<Receipt> {
-        let replicate = |peer| rpc.call_peer(view, &peer, self.clone());
-        self.try_site_holders(rpc, (view, site), replicate).await
+        let (holders, size) = (view.get_holders(site, self.name.key), self.name.content.size);
+        rpc.try_holders(holders, size, |peer| rpc.call_peer(view, &peer, self.clone())).await
     }
 }
 
@@ -282,7 +268,6 @@ impl Request for Replicate {
 
     async fn serve(self, participant: &Arc<SaveParticipant>, view: &Arc<View>) -> Outcome<Receipt> {
         let _incoming = participant.admit_delivery()?;
-        participant.jobs.record_job(self.name.content.size);
         participant.check_site_contact(view, self.partition, self.record.is_some()).await?;
         let start = participant.holder.begin_acknowledgement()?;
         let is_snapshot = self.transfer.as_ref().is_some_and(|transfer| transfer.base.is_none());
@@ -402,7 +387,6 @@ pub(crate) struct SaveParticipant {
     push_receiver: Arc<PushReceiver>,
     pub(super) fetcher: Arc<Fetcher>,
     fallback: Arc<Fallback>,
-    pub(super) jobs: JobRegistry,
     inline_bytes_max: usize,
     #[new(default)]
     incoming_count: Gauge,
@@ -498,15 +482,12 @@ impl SaveParticipant {
         upload: LocalUpload,
         pushed_bytes_min: u64,
     ) -> Outcome<(Inserted, Option<(Transfer, PayloadLease)>)> {
-        let LocalUpload { job, input, hash, is_final, forwarded } = upload;
-        job.begin_insert()?;
+        let LocalUpload { input, hash, is_final, forwarded } = upload;
         let (size, pushed) = (input.get_size().unwrap_or(0), Cell::new(None));
         let (forwarded, refined) = (Cell::new(forwarded), RefCell::new(None));
         let unconfirmed = Cell::<Option<OfferedEncoding>>::new(None);
         // The other sites probably hold a content that this node holds.
-        let is_pushed = |hash| {
-            size >= pushed_bytes_min && !job.is_cancelled() && !self.holder.has_content((key, hash))
-        };
+        let is_pushed = |hash| size >= pushed_bytes_min && !self.holder.has_content((key, hash));
         let offer = |inserted @ Inserted { content, transfer, .. }: &Inserted,
                      expects_confirmation| {
             // An earlier attempt may have announced another result.
@@ -545,10 +526,8 @@ impl SaveParticipant {
         let inserted = self.store.insert_content(request, |store, request| {
             store.insert_and_announce(request, origin, &announce)
         })?;
-        let confirmed = unconfirmed
-            .take()
-            .filter(|_| !job.is_cancelled())
-            .and_then(|offered| offered.finish(inserted.confirmation));
+        let confirmed =
+            unconfirmed.take().and_then(|offered| offered.finish(inserted.confirmation));
         Ok((inserted, confirmed.or(pushed.take())))
     }
 }

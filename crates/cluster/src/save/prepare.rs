@@ -582,6 +582,7 @@ impl SaveCoordinator {
             encoding_base,
             returns_transfer,
             can_resend: upload.can_resend,
+            is_hedged: false,
         };
         let store = |_| self.store_at_holder(&request);
         let StoredContent { content, receipt, transfer } =
