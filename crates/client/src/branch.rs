@@ -4,7 +4,6 @@
 mod bases;
 mod copy;
 mod graph;
-mod imports;
 mod merge_graph;
 mod tag_trees;
 

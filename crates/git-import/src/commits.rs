@@ -3,8 +3,6 @@
 use std::collections::{HashMap, HashSet};
 use std::io;
 
-use jiff::Timestamp;
-
 use crate::git::{Commit, Repository};
 use crate::imported::Imported;
 
@@ -12,7 +10,6 @@ pub(super) struct LineCommit {
     pub commit: Commit,
     /// The time of the merge that brought it to the main chain. If there is none, the commit comes
     /// after its ancestors and after nothing else, so the tree at its number is its tree in git.
-    /// A commit with a future time has that of the next one, since times never decrease in the log.
     pub merge_time_s: Option<i64>,
     /// Whether an earlier run has finished it, so that it gets no further version.
     pub is_complete: bool,
@@ -88,13 +85,9 @@ fn annotate_commits(
     let chain = HashSet::<_>::from_iter(chain);
     let (mut line, mut imported_ancestors) = (Vec::new(), HashSet::new());
     let (mut chain_time_s, mut precedes_imported) = (0, false);
-    let now_s = Timestamp::now().as_second();
     for commit in commits.into_iter().rev() {
         // A new commit is numbered after every imported one, whether that is its ancestor or not.
         let is_merged = precedes_imported || !chain.contains(&commit.id);
-        // The run that has claimed a tip knows no later commit, and every run must save the same changes.
-        let is_tip = line.is_empty() || imported.tips.contains(&commit.id);
-        let is_merged = is_merged || !is_tip && (chain_time_s..commit.time_s).contains(&now_s);
         if !is_merged {
             chain_time_s = commit.time_s;
         }

@@ -48,7 +48,8 @@ pub(super) fn describe_later_times(
     let ChangeDocument { number, time, .. } = delayed.next()?;
     let message = format!(
         "change_count={} got later times than their commits, from number={number} at time={time} \
-         on, because the depot had a later change or was read with `--at`",
+         on, because the depot had a later change or was read with `--at`, or an earlier commit has \
+         a future time",
         delayed.count() + 1
     );
     Some(Failure { path: prefix.into(), message })

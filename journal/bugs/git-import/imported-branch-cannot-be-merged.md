@@ -1,8 +1,14 @@
-# `merge` refused imported branches
+# `merge` refuses imported branches (open)
 
 - **Found by** a model tester, on a real cluster.
-- **Symptom.** It answered "no common ancestor" in both directions.
+- **Symptom.** It answers "no common ancestor" in both directions, and changes nothing.
 - **Cause.** An import records neither a branch nor a merge.
-- **Fix.** If neither directory is a branch and both are imports, their last common commit is an edge of the graph. The branch point alone would undo what git had merged since. A stored record would need a change that is no commit, because the main line is saved first, and would not cover earlier imports.
-- **Cost.** One request for each change of the branch, and for each of the other line since that commit. After crossed merges in git, only one of the common commits is the base. Lines without a common imported commit, such as two branches from different points, are still refused.
-- **Test.** `imported_lines_merge_from_their_last_common_commit`, and the scenario `reports/imported_branch_cannot_be_merged`.
+- **Tried, and reverted** (`experiments/imported-merges/last-common-commit.patch`). The last commit that both lines have stored was an edge of the merge graph, and a line's tree at that commit's number was the base. A second model tester got four wrong merges with status 0:
+  1. That tree also has the saves from outside the import, which the other line never had. The merge reverted them.
+  2. A clean merge commit stores no version, so one of its parents became the base, and a deleted file returned.
+  3. A branch's import lists only descendants of its branch point. An older topic that both lines had merged was absent from the base, and returned after its undo.
+  4. The graph had only the edge between the two merged directories, so a file returned through a third line.
+
+  It also still refused a branch point that stores no version, and a common commit with a `merge_time` in both lines.
+- **What a fix needs.** Stored versions do not determine git's ancestry. The import must record it, and a base must be a commit's own tree.
+- **Test.** Expected failures: the scenarios `reports/imported_branch_cannot_be_merged` and `branches/merge_refuses_imported_*`. The four scenarios `branches/merge_of_*` accept the right tree, or a refusal that changes nothing.

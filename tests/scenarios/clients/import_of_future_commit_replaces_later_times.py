@@ -1,7 +1,10 @@
 """One commit with a future author time makes `import git` give all later commits the present time, silently.
 
 Trigger: the second of four commits was made on a machine with a wrong clock (2090). The control dates it 2020.
+With `--exact`, a warning is not enough: the later commits must keep their times.
 """
+
+import sys
 
 from clients_support import IS_CONTROL, Cluster, print_command, run_git, run_script
 from harness import read_tree, write_file
@@ -30,7 +33,7 @@ def check_promise():
         print(
             f"expected: b'commit 3' at 2021-06-01, or a warning; actual: {content} is_reported={is_reported}"
         )
-        return content == b"commit 3" or is_reported
+        return content == b"commit 3" or (is_reported and "--exact" not in sys.argv)
 
 
 run_script(check_promise)

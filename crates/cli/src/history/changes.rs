@@ -193,13 +193,7 @@ async fn select_unmerged(client: &Client, prefixes: [&str; 2]) -> anyhow::Result
         graph.has_common_ancestor(points.each_ref()),
         "prefixes={prefixes:?} have no common ancestor, or the token may not read both whole"
     );
-    let query = graph.select_unmerged(&points[0], &points[1]);
-    anyhow::ensure!(
-        query.after.is_some() || !graph.has_imported_lines(),
-        "git has merged prefixes={prefixes:?}, so no number separates the unmerged changes; run \
-         `deltastore merge --dry-run` to list their files"
-    );
-    Ok(query)
+    Ok(graph.select_unmerged(&points[0], &points[1]))
 }
 
 pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Result<()> {

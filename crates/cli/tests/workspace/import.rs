@@ -301,69 +301,8 @@ fn a_diverged_branch_gets_its_own_prefix_also_after_a_merge() {
     assert_eq!(bob.take_snapshot(), second_fix);
     bob.run_json(&["sync", "--tag", "game-release/v1"], 0);
     assert_eq!(bob.take_snapshot(), first_fix);
-    let unmerged = bob.run_json(&["changes", "game-release", "--unmerged-into", "game"], 0);
-    assert_eq!(unmerged["changes"].as_array().unwrap().len(), 1);
-    bob.run_text(&["changes", "game", "--unmerged-into", "game-release"], 1);
     let heads = git.files.run_json(&["heads", "game-release/sound"], 0);
     assert_eq!(heads["heads"][0]["copied_from"]["path"], "game/sound");
-}
-
-#[test]
-fn imported_lines_merge_from_their_last_common_commit() {
-    for (git_destination, git_source) in [("main", "release"), ("release", "main")] {
-        let cluster = DevCluster::start(2, 1);
-        let git = Repository::create(&cluster);
-        git.commit_files(&[("text", "1\n2\n3\n4\n5\n")]);
-        git.run_git("branch release");
-        for branch in ["release", "main"] {
-            git.run_git(&format!("checkout {branch}"));
-            git.commit_files(&[(branch, branch)]);
-        }
-        git.run_git(&format!("checkout {git_destination}"));
-        git.run_git(&format!("merge -m merge {git_source}"));
-        git.run_git(&format!("rm {git_source}"));
-        git.commit_files(&[("text", "one\n2\n3\n4\n5\n")]);
-        git.run_git(&format!("checkout {git_source}"));
-        git.commit_files(&[("text", "1\n2\n3\n4\nfive\n")]);
-        git.run_git("checkout main");
-        git.files.run_json(&[&git.get_arguments()[..], &["--branch", "release"]].concat(), 0);
-        git.run_git("merge -m merge release");
-
-        let users = ["game", "game-release"].map(|prefix| {
-            let user = User::new(&cluster, "a");
-            user.run_json(&["clone", prefix, "."], 0);
-            user
-        });
-        for (user, source) in users.iter().zip(["game-release", "game"]) {
-            user.run_json(&["merge", source], 0);
-            user.run_json(&["save", "-m", "Merge"], 0);
-            assert_eq!(user.take_snapshot(), git.files.take_snapshot(), "{git_source} {source}");
-        }
-        assert_eq!(users[0].run_json(&["merge", "game-release"], 0)["is_up_to_date"], true);
-    }
-}
-
-#[test]
-fn a_commit_with_a_future_time_is_shown_from_the_time_of_the_next() {
-    let cluster = DevCluster::start(2, 1);
-    let git = Repository::create(&cluster);
-    let commit_at = |time_s| {
-        git.time_s.set(time_s);
-        git.commit_files(&[("level", &format!("{time_s}"))]).1
-    };
-    let trees = [1_500_000_000, 4_000_000_000, 1_600_000_000, 1_700_000_000].map(commit_at);
-    assert_eq!(git.files.run_json(&git.get_arguments(), 0)["warnings"], serde_json::json!([]));
-    let user = User::create_clone(&cluster, "a");
-    for (time, index) in [("2019-01-01T00:00:00Z", 0), ("2021-01-01T00:00:00Z", 2)] {
-        user.run_json(&["sync", "--at", time], 0);
-        assert_eq!(user.take_snapshot(), trees[index]);
-    }
-    // As the tip of a run, it gets the time of that run.
-    for (time_s, warning_count) in [(4_000_000_000, 0), (1_710_000_000, 1)] {
-        commit_at(time_s);
-        let report = git.files.run_json(&git.get_arguments(), 0);
-        assert_eq!(report["warnings"].as_array().unwrap().len(), warning_count, "{report}");
-    }
 }
 
 #[test]

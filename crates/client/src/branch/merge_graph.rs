@@ -9,7 +9,6 @@ use deltastore_model::{BaseStep, ErrorCode, fold_path};
 use futures::future::try_join_all;
 
 use super::graph::{Graph, NodeIndex, TagTrees};
-use super::imports::ImportBase;
 use crate::{ChangesQuery, Client, Error, Result, ignore_error};
 
 /// The tree of a directory at a number of its depot.
@@ -38,7 +37,6 @@ pub struct MergeGraph {
     /// Whether the token may not read something that only one side has, and that may change the base.
     has_hidden_parts: bool,
     has_copies: bool,
-    import_base: Option<ImportBase>,
 }
 
 impl FromIterator<AncestryEdgeDocument> for MergeGraph {
@@ -119,11 +117,6 @@ impl MergeGraph {
         self.has_copies
     }
 
-    /// Returns whether the points of this graph are whole lines of one git repository.
-    pub fn has_imported_lines(&self) -> bool {
-        self.import_base.is_some()
-    }
-
     /// Returns the files that branches have left out, each as the number of its tree and its folded path.
     pub fn list_omitted_paths(&self) -> BTreeSet<(u64, &str)> {
         let edges = self.list_graphs().flat_map(|(_, graph)| graph.list_all_edges());
@@ -138,13 +131,9 @@ impl MergeGraph {
         let ancestors = self.graph.collect_ancestors(&self.graph.find_side(destination));
         let key = fold_path(&source.directory);
         let branch = self.graph.find_branch(&key).filter(|(_, index)| ancestors.contains(index));
-        let equal = self.import_base.iter().filter(|base| base.has_equal_trees);
-        let imported =
-            equal.map(|base| &base.edge).find(|edge| fold_path(&edge.destination) == key);
-        let last = self.graph.find_last_number(&ancestors, &key).max(imported.map(|e| e.number));
         ChangesQuery {
             prefix: source.directory.clone(),
-            after: last.or(branch.map(|b| b.0.number)),
+            after: self.graph.find_last_number(&ancestors, &key).or(branch.map(|b| b.0.number)),
             before: Some(source.number + 1),
             ..ChangesQuery::default()
         }
@@ -239,22 +228,8 @@ impl Client {
         // A subdirectory sorts after the directory that names it, so none is loaded twice.
         while let Some(key) = pending.pop_first() {
             let points = Vec::from_iter(points.iter().map(|point| point.join_directory(&key)));
-            let mut ancestry = self.fetch_ancestry(&points).await?;
-            let (mut graph, mut subdirectories) = ancestry.build_graph(&points);
-            if let ("", [left, right]) = (&*key, &points[..])
-                && points
-                    .iter()
-                    .all(|point| graph.find_branch(&fold_path(&point.directory)).is_none())
-            {
-                let base = Box::pin(self.find_import_base([left, right])).await;
-                merged.import_base = ignore_error(base, ErrorCode::Forbidden)?.flatten();
-            }
-            if let Some(mut edge) = merged.import_base.as_ref().map(|base| base.edge.clone()) {
-                [&mut edge.source, &mut edge.destination].iter_mut().for_each(|d| d.push_str(&key));
-                ancestry.edges.push(edge);
-                ancestry.has_copies = true;
-                (graph, subdirectories) = ancestry.build_graph(&points);
-            }
+            let ancestry = self.fetch_ancestry(&points).await?;
+            let (graph, subdirectories) = ancestry.build_graph(&points);
             merged.has_copies |= ancestry.has_copies;
             merged.has_hidden_parts |= subdirectories.contains(&None);
             pending

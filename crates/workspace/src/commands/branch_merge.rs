@@ -61,7 +61,7 @@ fn check_relation(graph: &MergeGraph, points: [&BranchPoint; 2]) -> Result<()> {
     let problem = if !graph.has_common_ancestor(points) {
         "have no common ancestor; `deltastore branch list` shows the branches, and `deltastore \
          cherry-pick` applies single changes"
-    } else if !graph.has_imported_lines() && branches.iter().all(|branch| branch.is_nested) {
+    } else if branches.iter().all(|branch| branch.is_nested) {
         "are only parts of branches; merge in a workspace of the whole branch, which `deltastore \
          clone --include` can keep small"
     } else {
