@@ -11,8 +11,6 @@ mod chunks;
 mod hashes;
 #[path = "descent/lines.rs"]
 mod lines;
-#[path = "descent/prefixes.rs"]
-mod prefixes;
 #[path = "descent/runs.rs"]
 mod runs;
 #[path = "descent/versions.rs"]
@@ -57,10 +55,8 @@ const UNDISPUTED_BYTES_MIN: u64 = 200;
 /// A file is unrelated to a version that has at most one in this many of its chunks or pairs of lines.
 const RELATED_SHARE_DIVISOR: u64 = 4;
 
-/// Fewer chunks may be a header or a directory.
-const KEPT_CHUNK_COUNT_MIN: u64 = 32;
-/// Noise gives a decoded stale edit less than this multiple of its restored chunks as kept ones.
-const KEPT_CHUNK_FACTOR: u64 = 8;
+/// Fewer chunks of compressed bytes may be a header or a directory.
+const RAW_CHUNK_COUNT_MIN: u64 = 32;
 
 struct Evidence {
     runs: Vec<Run>,
@@ -123,8 +119,9 @@ fn compare_files(
     })
 }
 
-/// Returns whether most added chunks are kept, and almost none is restored.
-fn keeps_most_chunks([kept, only_newer, restored]: [u64; 3]) -> bool {
+/// The usual case, which needs no shingles: most added chunks are kept, and almost none is restored.
+fn keeps_most_chunks(counts: &ChunkCounts) -> bool {
+    let [kept, only_newer, restored] = [KEPT, NEWER, RESTORED].map(count_combinations(counts));
     kept > only_newer.max(20 * restored)
 }
 
@@ -132,22 +129,12 @@ fn keeps_most_chunks([kept, only_newer, restored]: [u64; 3]) -> bool {
 /// An edit changes the rest of its stream, so some of the newer version and none of the older suffice.
 fn keeps_raw_change(edited: &ChunkedFile, older: &ChunkedFile, newer: &ChunkedFile) -> bool {
     let counts = count_chunks([older, newer, edited]);
-    let totals @ [kept, _, restored] = [KEPT, NEWER, RESTORED].map(count_combinations(&counts));
-    keeps_most_chunks(totals) || (restored == 0 && kept >= KEPT_CHUNK_COUNT_MIN)
-}
-
-/// The usual case, which needs no shingles. Noise takes as many chunks from the older version alone as from the
-/// newer, so their difference is an insertion that the file lacks.
-fn keeps_chunks(counts: &ChunkCounts) -> bool {
-    let get_count = count_combinations(counts);
-    let totals @ [kept, only_newer, restored] = [KEPT, NEWER, RESTORED].map(&get_count);
-    let lacks_insertion = only_newer > get_count(OLDER) + 4 * kept;
-    keeps_most_chunks(totals)
-        || (kept >= KEPT_CHUNK_COUNT_MIN && kept > KEPT_CHUNK_FACTOR * restored && !lacks_insertion)
+    let [kept, restored] = [KEPT, RESTORED].map(count_combinations(&counts));
+    keeps_most_chunks(&counts) || (restored == 0 && kept >= RAW_CHUNK_COUNT_MIN)
 }
 
 fn restores_shingles(files: [&ChunkedFile; 3], counts: ChunkCounts) -> io::Result<bool> {
-    if keeps_chunks(&counts) {
+    if keeps_most_chunks(&counts) {
         return Ok(false);
     }
     let lengths = files.map(ChunkedFile::count_shingles);
@@ -253,8 +240,7 @@ mod tests {
         let mut file = tempfile::NamedTempFile::new().unwrap();
         file.write_all(&zstd::encode_all(&bytes[..], 1).unwrap()).unwrap();
         let parameters = Parameters::choose(file.path(), 300_000, 3).unwrap();
-        ChunkedFile::read(file.path(), parameters, &std::env::temp_dir(), &Default::default())
-            .unwrap()
+        ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
     }
 
     fn is_stale(texts: [&str; 3]) -> bool {
@@ -262,8 +248,7 @@ mod tests {
             let mut file = tempfile::NamedTempFile::new().unwrap();
             file.write_all(text.replace(' ', "\n").as_bytes()).unwrap();
             let parameters = Parameters::choose(file.path(), 100, 3).unwrap();
-            ChunkedFile::read(file.path(), parameters, &std::env::temp_dir(), &Default::default())
-                .unwrap()
+            ChunkedFile::read(file.path(), parameters, &std::env::temp_dir()).unwrap()
         });
         compare_files(&edited, &older, &newer).unwrap().is_reversal
     }
@@ -322,21 +307,6 @@ mod tests {
             ..Default::default()
         };
         assert!(files.is_suspected(directory.path()).unwrap());
-    }
-
-    #[test]
-    fn versions_share_the_chunks_of_their_equal_frames() {
-        let (directory, known) = (tempfile::tempdir().unwrap(), Default::default());
-        let [edited, older, newer] = [[1, 2, 5], [1, 2, 3], [1, 4, 3]].map(|seeds| {
-            let frames = seeds.map(|s| zstd::bulk::compress(&create_bytes(s, 20_000), 1).unwrap());
-            let path = directory.path().join("scene");
-            std::fs::write(&path, frames.concat()).unwrap();
-            let parameters = Parameters::choose(&path, 60_000, 3).unwrap();
-            ChunkedFile::read(&path, parameters, directory.path(), &known).unwrap()
-        });
-        assert_eq!(known.lock().len(), 5);
-        assert!(compare_files(&edited, &older, &newer).unwrap().is_reversal);
-        assert!(!compare_files(&edited, &newer, &older).unwrap().is_reversal);
     }
 
     #[cfg(target_os = "linux")]

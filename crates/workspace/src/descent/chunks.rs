@@ -4,15 +4,14 @@ use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use deltastore_delta::{FileSource, ReadAt, TokenForm, has_compressed_streams, with_part_buffer};
 use deltastore_scheduler::map_in_parallel;
-use parking_lot::Mutex;
 
 use super::hashes::{self, find_hash_above};
 use super::open_file;
-use super::zstandard::{Frame, FramedOutput, decompress_file, open_decoder};
+use super::zstandard::{decompress_file, open_decoder};
 
 /// The mean chunk length grows with the file, to keep about this many chunks.
 const CHUNK_COUNT: u64 = 1 << 16;
@@ -61,23 +60,14 @@ impl Parameters {
         Ok(Self { nominal_size, file_count, form })
     }
 
-    fn compute_mean_bytes(self) -> u64 {
-        let expansion = if self.form == Form::Decompressed { EXPANSION_MEAN } else { 1 };
-        (expansion * self.nominal_size / CHUNK_COUNT).max(MEAN_CHUNK_BYTES_MIN)
-    }
-
     /// Returns the parameters that compare the bytes of the files, if these compare their tokens.
     pub fn find_raw(self) -> Option<Self> {
         (self.form == Form::Tokens).then_some(Self { form: Form::Bytes, ..self })
     }
 }
 
-/// By the hash of a Zstandard frame, its chunks from offset 0, or `None` if it is invalid. The files of one
-/// comparison share it.
-pub type FrameChunks = Mutex<HashMap<u128, Arc<OnceLock<Option<Vec<Chunk>>>>>>;
-
 pub struct ChunkedFile {
-    pub content: Arc<dyn ReadAt>,
+    content: Arc<dyn ReadAt>,
     /// An edit changes all later bytes of a compressed stream, but only nearby tokens.
     form: Option<TokenForm>,
     pub chunks: Vec<Chunk>,
@@ -98,7 +88,9 @@ impl ChunkedFile {
         let uses_tokens = parameters.form == Form::Tokens;
         let form = uses_tokens.then(|| TokenForm::scan(content.clone())).transpose()?;
         let file = Self { content, form, chunks: Vec::new() };
-        let mean_bytes = parameters.compute_mean_bytes();
+        let expansion = if parameters.form == Form::Decompressed { EXPANSION_MEAN } else { 1 };
+        let mean_bytes =
+            (expansion * parameters.nominal_size / CHUNK_COUNT).max(MEAN_CHUNK_BYTES_MIN);
         let parts = map_in_parallel(0..file.count_shingles().div_ceil(PART_BYTES), |index| {
             let shingles = index * PART_BYTES..file.count_shingles().min((index + 1) * PART_BYTES);
             file.read_shingles(&shingles, |bytes| split_part(bytes, shingles.start, mean_bytes))
@@ -107,47 +99,14 @@ impl ChunkedFile {
         Ok(Self { chunks, ..file })
     }
 
-    /// Returns `None` if a frame is invalid.
-    fn from_frames(output: FramedOutput, mean_bytes: u64, known: &FrameChunks) -> Option<Self> {
-        let split_output = |bytes: &[u8]| {
-            let mut chunks = split_part(bytes, PADDING_BYTES, mean_bytes);
-            // The first chunk also stands for the shingles that start in the frame before.
-            chunks.iter_mut().take(1).for_each(|first| first.shingles.start = 0);
-            chunks
-        };
-        let list_chunks = |frame: &Frame| {
-            let hash = xxhash_rust::xxh3::xxh3_128(output.get_input(frame));
-            let cell = known.lock().entry(hash).or_default().clone();
-            let chunks = cell.get_or_init(|| output.visit_output(frame, split_output));
-            let move_chunk = |&Chunk { hash, shingles: Range { start, end } }: &Chunk| Chunk {
-                hash,
-                shingles: frame.offset + start..frame.offset + end,
-            };
-            chunks.as_ref().map(|chunks| Vec::from_iter(chunks.iter().map(move_chunk))).ok_or(())
-        };
-        let chunks = map_in_parallel(&output.frames, list_chunks).ok()?.into_iter().flatten();
-        Some(Self { chunks: chunks.collect(), content: Arc::new(output), form: None })
-    }
-
     /// Like `new`. A large Zstandard file is decompressed into `directory`.
-    pub fn read(
-        path: &Path,
-        parameters: Parameters,
-        directory: &Path,
-        known: &FrameChunks,
-    ) -> io::Result<Self> {
+    pub fn read(path: &Path, parameters: Parameters, directory: &Path) -> io::Result<Self> {
         let Parameters { nominal_size, file_count, form } = parameters;
-        if form == Form::Decompressed {
-            let (size_max, mean_bytes) =
-                (EXPANSION_MAX * nominal_size, parameters.compute_mean_bytes());
-            let memory_bytes_max = size_max.min(MEMORY_BYTES_MAX / file_count as u64);
-            let output = FramedOutput::read_file(path, memory_bytes_max)?;
-            if let Some(file) = output.and_then(|o| Self::from_frames(o, mean_bytes, known)) {
-                return Ok(file);
-            }
-            if let Some(output) = decompress_file(path, size_max, directory)? {
-                return Self::new(output, parameters);
-            }
+        let limits = (EXPANSION_MAX * nominal_size, MEMORY_BYTES_MAX / file_count as u64);
+        if form == Form::Decompressed
+            && let Some(output) = decompress_file(path, limits, directory)?
+        {
+            return Self::new(output, parameters);
         }
         Self::new(Arc::new(FileSource::new(open_file(path)?)?), parameters)
     }
@@ -208,14 +167,10 @@ fn split_part(mut bytes: &[u8], mut start: u64, mean_bytes: u64) -> Vec<Chunk> {
 pub type ChunkCounts = HashMap<u64, [u32; 3], foldhash::fast::RandomState>;
 
 pub fn count_chunks(files: [&ChunkedFile; 3]) -> ChunkCounts {
-    count_chunk_lists(files.map(|file| &file.chunks[..]))
-}
-
-pub fn count_chunk_lists(lists: [&[Chunk]; 3]) -> ChunkCounts {
-    let capacity = lists.iter().map(|chunks| chunks.len()).sum::<usize>() / 2;
+    let capacity = files.iter().map(|file| file.chunks.len()).sum::<usize>() / 2;
     let mut counts = ChunkCounts::with_capacity_and_hasher(capacity, Default::default());
-    for (index, chunks) in lists.iter().enumerate() {
-        chunks.iter().for_each(|chunk| counts.entry(chunk.hash).or_default()[index] += 1);
+    for (index, file) in files.iter().enumerate() {
+        file.chunks.iter().for_each(|chunk| counts.entry(chunk.hash).or_default()[index] += 1);
     }
     counts
 }

@@ -38,9 +38,8 @@ struct Batch {
     samples: Vec<u32>,
     /// The number and the sample count of each span.
     spans: Vec<(u32, usize)>,
-    /// The hashes of `samples`, sorted stably by partition. With that, about four pairs of three million
-    /// collide.
-    hashes: Vec<u32>,
+    /// The hashes of `samples`, sorted stably by partition.
+    hashes: Vec<u64>,
     /// The index in `hashes` of the start of each partition, and their length.
     partition_starts: Vec<usize>,
 }
@@ -98,7 +97,7 @@ impl Batch {
                         partition_starts[partition + 1] += 1;
                         let offset = (shingles.start - start) as u32 + index as u32;
                         samples.push(offset << 8 | partition as u32);
-                        unsorted.push((hash >> 24) as u32);
+                        unsorted.push(hash);
                     });
                 }
             })?;
@@ -114,7 +113,7 @@ impl Batch {
         Ok(Self { file_index, start, samples, spans, hashes, partition_starts })
     }
 
-    fn get_hashes(&self, partition: usize) -> &[u32] {
+    fn get_hashes(&self, partition: usize) -> &[u64] {
         &self.hashes[self.partition_starts[partition]..self.partition_starts[partition + 1]]
     }
 
@@ -169,7 +168,7 @@ fn classify_partition(batches: &[Batch], partition: usize) -> Vec<u8> {
         slot_indexes.extend(batch.get_hashes(partition).iter().map(|&hash| {
             let mut index = hash as usize & index_mask;
             // One branch, which is predictable, in place of two.
-            while (slots[index].0 ^ hash).min(u32::from(slots[index].1)) != 0 {
+            while (slots[index].0 ^ hash).min(u64::from(slots[index].1)) != 0 {
                 index = (index + 1) & index_mask;
             }
             slots[index] = (hash, slots[index].1 | 1u8 << batch.file_index);

@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 
-use super::chunks::{ChunkedFile, FrameChunks, Parameters};
-use super::prefixes::list_kept_changes;
+use super::chunks::{ChunkedFile, Parameters};
 use super::{compare_files, keeps_raw_change};
 
 /// The files that decide whether an edit is stale.
@@ -33,35 +32,6 @@ struct ChunkedFiles {
     newer: Vec<ChunkedFile>,
 }
 
-impl ChunkedFiles {
-    /// `files` has the edited, the older and the newer files.
-    fn split_files(mut files: Vec<ChunkedFile>, older_count: usize) -> Self {
-        let (newer, edited) = (files.split_off(1 + older_count), files.remove(0));
-        Self { edited, older: files, newer }
-    }
-
-    /// For files whose bytes are chunked: removes the older ones that those bytes, or the tokens of a
-    /// prefix, show to be succeeded.
-    fn remove_succeeded_files(&mut self, parameters: Parameters) -> io::Result<()> {
-        let Self { edited, older, newer } = self;
-        let is_suspected = |older: &_| !newer.iter().any(|n| keeps_raw_change(edited, older, n));
-        *older = std::mem::take(older).into_par_iter().filter(is_suspected).collect();
-        if let [newer] = &newer[..] {
-            let mut is_kept = list_kept_changes(edited, older, newer, parameters)?.into_iter();
-            older.retain(|_| is_kept.next() == Some(false));
-        }
-        Ok(())
-    }
-
-    /// For files whose bytes are chunked: chunks their tokens.
-    fn decode_streams(&self, parameters: Parameters) -> io::Result<Self> {
-        let files =
-            Vec::from_iter([&self.edited].into_iter().chain(&self.older).chain(&self.newer));
-        let decoded = files.par_iter().map(|f| ChunkedFile::new(f.content.clone(), parameters));
-        Ok(Self::split_files(decoded.collect::<io::Result<_>>()?, self.older.len()))
-    }
-}
-
 impl ComparedFiles {
     fn choose_parameters(&self) -> io::Result<Parameters> {
         Parameters::choose(&self.edited, self.size, 1 + self.older.len() + self.newer.len())
@@ -70,32 +40,29 @@ impl ComparedFiles {
     fn read_files(&self, parameters: Parameters, directory: &Path) -> io::Result<ChunkedFiles> {
         let paths =
             Vec::from_iter([&self.edited].into_iter().chain(&self.older).chain(&self.newer));
-        let known = FrameChunks::default();
-        let files = paths.par_iter().map(|p| ChunkedFile::read(p, parameters, directory, &known));
+        let files = paths.par_iter().map(|p| ChunkedFile::read(p, parameters, directory));
         let mut files = files.collect::<io::Result<Vec<_>>>()?;
         let empty_text = (self.newer.is_empty() && self.texts.is_empty()).then(Arc::default);
         for text in self.texts.iter().cloned().chain(empty_text) {
             files.push(ChunkedFile::new(text, parameters)?);
         }
-        Ok(ChunkedFiles::split_files(files, self.older.len()))
+        let (newer, edited) = (files.split_off(1 + self.older.len()), files.remove(0));
+        Ok(ChunkedFiles { edited, older: files, newer })
     }
 
     /// Returns whether the edited file lacks the changes from one of the older files to all newer ones.
     /// Temporary files go to `directory`.
     pub fn is_suspected(&self, directory: &Path) -> io::Result<bool> {
         let parameters = self.choose_parameters()?;
-        let files = match parameters.find_raw().filter(|_| !self.is_unread) {
-            Some(raw) => {
-                let mut files = self.read_files(raw, directory)?;
-                files.remove_succeeded_files(parameters)?;
-                if files.older.is_empty() {
-                    return Ok(false);
-                }
-                files.decode_streams(parameters)?
+        if let Some(raw) = parameters.find_raw().filter(|_| !self.is_unread) {
+            let ChunkedFiles { edited, older, newer } = &self.read_files(raw, directory)?;
+            let is_succeeded =
+                |older| newer.iter().any(|newer| keeps_raw_change(edited, older, newer));
+            if older.par_iter().all(is_succeeded) {
+                return Ok(false);
             }
-            None => self.read_files(parameters, directory)?,
-        };
-        let ChunkedFiles { edited, older, newer } = &files;
+        }
+        let ChunkedFiles { edited, older, newer } = &self.read_files(parameters, directory)?;
         if let ([parent, written], true) = (&newer[..], self.has_saved_edits)
             && compare_files(edited, written, parent)?.keeps_all
         {
