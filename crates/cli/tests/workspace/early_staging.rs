@@ -9,12 +9,13 @@ use crate::user::{create_content, start_pair};
 
 const STAGING_TIMEOUT: Duration = Duration::from_secs(20);
 
+fn edit_content(content: &[u8], offset: usize) -> Vec<u8> {
+    [&content[..offset], &create_content(offset as u64, 100), &content[offset + 100..]].concat()
+}
+
 #[test]
 fn an_edit_is_staged_during_its_check_and_committed_only_after_it() {
     let (cluster, ann, bob) = start_pair(&[]);
-    let edit_content = |content: &[u8], offset: usize| {
-        [&content[..offset], &create_content(offset as u64, 100), &content[offset + 100..]].concat()
-    };
     for (seed, is_stale) in [(1, false), (2, true)] {
         let (path, older) = (&seed.to_string(), create_content(seed, 1 << 20));
         let newer = edit_content(&older, 1000);
@@ -52,4 +53,34 @@ fn an_edit_is_staged_during_its_check_and_committed_only_after_it() {
     for path in ["1", "2"] {
         assert_eq!(fs::read(ann.root.join(path)).unwrap(), fs::read(bob.root.join(path)).unwrap());
     }
+}
+
+#[test]
+fn a_file_that_is_rewritten_during_its_check_is_not_saved() {
+    let (cluster, ann, bob) = start_pair(&[]);
+    let older = create_content(1, 1 << 20);
+    let newer = edit_content(&older, 1000);
+    bob.save_file("level", &older, 0);
+    ann.run_json(&["sync"], 0);
+    ann.save_file("level", &newer, 0);
+    bob.run_json(&["sync"], 0);
+    bob.write_file("level", edit_content(&older, 500_000));
+
+    // The stale edit is staged, and then replaced by a correct one before the comparison reads the file.
+    let (path, correct_edit) = (bob.root.join("level"), edit_content(&newer, 600_000));
+    let (is_staged, change) = (Mutex::new(false), Condvar::new());
+    let proxy = Proxy::start(&cluster.get_urls("b"), move |line| {
+        let mut is_staged = is_staged.lock().unwrap();
+        *is_staged |= line.starts_with("POST /v1/stage");
+        change.notify_all();
+        if line.starts_with("POST /v1/read") {
+            drop(change.wait_timeout_while(is_staged, STAGING_TIMEOUT, |is_staged| !*is_staged));
+            fs::write(&path, &correct_edit).unwrap();
+        }
+        Verdict::Forward
+    });
+    let output = bob.use_proxy(&proxy).run_text(&["save", "-m", "edit"], 1);
+    assert!(output.contains("changed while"), "{output}");
+    assert_eq!(ann.get_log("level").len(), 2);
+    bob.run_json(&["save", "-m", "edit"], 0);
 }

@@ -11,7 +11,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use deltastore_client::{Error, Result, VersionReference, ignore_error};
+use deltastore_client::{Error, FileStat, Result, VersionReference, ignore_error};
 use deltastore_model::{ErrorCode, VersionId, fold_path};
 use deltastore_scheduler::Phase;
 use futures::future::OptionFuture;
@@ -261,7 +261,18 @@ async fn find_loaded_version(
         },
         damaged_paths: Vec::new(),
     };
-    Ok(files.find_loaded_version().await?.map(|index| loaded[index].clone()))
+    let result = files.find_loaded_version().await;
+    check_unchanged(&workspace.files.get_path(&local.location), &local.stat)?;
+    Ok(result?.map(|index| loaded[index].clone()))
+}
+
+/// Fails unless `path` still has the metadata `hashed_stat`. The comparison opens the file again, whereas
+/// the commit may send a delta that was encoded while it was hashed.
+fn check_unchanged(path: &Path, hashed_stat: &FileStat) -> Result<()> {
+    let stat = FileStat::from_path(path).map_err(|error| Error::from_io(path, error))?;
+    stat.has_no_write_since(hashed_stat)
+        .then_some(())
+        .ok_or_else(|| Error::FileChanged { path: path.into() })
 }
 
 /// Returns the merge that a command wrote to `path`, and the sides of its conflict markers. An edit may start
