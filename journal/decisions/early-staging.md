@@ -14,6 +14,7 @@ Traces of development builds, from the end of the check to the reply: 155 to 95 
 
 Wall ms from `experiments/save-stages/measure_saves.py`, 29cb0e52 and 5ef58526 alternately. The first three files are of release builds on an idle AMD EPYC, and that PNG is of a new seed.
 The others are of development builds on a busy Intel Xeon, whose check is not fully optimized. The standard load was not run.
+**The columns after a sync include [shortcuts that were since removed](cheaper-stale-check.md#shortcuts-that-were-removed), so they overstate the gain.** They were not measured again.
 
 | | limit | edit: before | now | one sync: before | now | four syncs: before | now |
 |---|--:|---|---|---|---|---|---|
@@ -39,7 +40,7 @@ The others are of development builds on a busy Intel Xeon, whose check is not fu
 | change | gain |
 |---|---|
 | The matcher reads a file in blocks of 2 KiB, which double while the reads are sequential. | A gzip file of 6 MB had 11,000 reads of 32 KiB, or 361 MB and a sixth of the encoder's CPU time. CPU ms of the encoder, medians of seven: 300 to 268. FBX 686 to 701, PNG 491 to 498, zstd `.blend` 200 to 189, all within their ranges. |
-| The locks of the saved and of the held files are listed once, three requests at a time. | 8 locked files: 9 requests on 4 connections, in place of 17 on 17. Counted from the code. |
+| The locks of the saved and of the held files are listed once. | 8 locked files: 9 requests in place of 17. Counted from the code. A limit of three at a time [cost round trips](../bugs/workspace/save-waits-for-lock-listings.md), and was removed. |
 | A change of several files frees its pages during its commit. | Its exit had taken up to 28 ms. Not timed alone. |
 | The roots of a selection take one pass, and the inputs of a large change are examined in parallel. | A first save of 100,000 files, one run of development builds: from its hashing to its first upload, 3.6 to 2.0 s. The whole took 18.5 and 18.0 s, of which staging has 4 to 5 and the commit 9. |
 

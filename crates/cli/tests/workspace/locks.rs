@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
 
 use crate::common::DevCluster;
 use crate::common::proxy::{Proxy, Verdict};
@@ -374,4 +376,32 @@ fn an_admin_breaks_a_lock_outside_a_workspace() {
     crate::common::wait_until("site b lists the locks", || list_locks(&admin).len() == 2);
     admin.run_json(&["unlock", "game/art/a.map", "--force"], 0);
     assert_eq!(list_locks(&admin), ["game/art/a.map2"]);
+}
+
+#[test]
+fn a_save_lists_the_locks_of_its_files_in_one_round_trip() {
+    const FILE_COUNT: usize = 16;
+    const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
+    let paths = Vec::from_iter((0..FILE_COUNT).map(|index| format!("file{index:02}")));
+    let (cluster, ann, _) = start_pair(&Vec::from_iter(paths.iter().map(|path| (&**path, "1"))));
+    ann.run_json(&Vec::from_iter(["lock"].into_iter().chain(paths.iter().map(|p| &**p))), 0);
+    paths.iter().for_each(|path| ann.write_file(path, "2"));
+
+    // No listing and no commit is answered before the listings of all files have arrived.
+    let has_timed_out = Arc::new(AtomicBool::new(false));
+    let (flag, listing_count, change) = (has_timed_out.clone(), Mutex::new(0), Condvar::new());
+    let proxy = Proxy::start(&cluster.get_urls("a"), move |line| {
+        let is_listing = line.starts_with("GET /v1/locks") && line.contains("file");
+        if is_listing || line.starts_with("POST /v1/changes") {
+            let mut count = listing_count.lock().unwrap();
+            *count += usize::from(is_listing);
+            change.notify_all();
+            let result = change.wait_timeout_while(count, LISTING_TIMEOUT, |n| *n < FILE_COUNT);
+            flag.fetch_or(result.unwrap().1.timed_out(), Ordering::SeqCst);
+        }
+        Verdict::Forward
+    });
+    ann.use_proxy(&proxy).run_json(&["save", "-m", "edit"], 0);
+    assert!(!has_timed_out.load(Ordering::SeqCst), "a listing waited for the reply to another");
+    assert!(list_locks(&ann).is_empty());
 }

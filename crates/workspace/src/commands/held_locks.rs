@@ -467,19 +467,17 @@ pub async fn prefetch_locks(depot: &Depot<'_>, locks: HeldLocks) -> Option<LockL
     limit_wait(lists).await.ok().map(|(held, broken)| LockListing { held, broken })
 }
 
-/// Returns the locks on the files `saved_keys`, and the result of `prefetch_locks`. The requests run beside
-/// a save, so they have time to share a few connections.
+/// Returns the locks on the files `saved_keys`, and the result of `prefetch_locks`. Both take one round trip.
 pub async fn probe_locks(
     depot: &Depot<'_>,
     locks: HeldLocks,
     saved_keys: Selection,
 ) -> (Vec<Lock>, Option<LockListing>) {
-    const REQUEST_COUNT_MAX: usize = 3;
     let has_locks = !locks.held.is_empty();
     let selection = saved_keys.add_keys(locks.held.into_keys());
     let list_broken = has_locks.then(|| depot.cluster.list_locks(depot.prefix.as_str(), true));
     let (held, broken) = futures::join!(
-        limit_wait(depot.list_locks_concurrently(&selection, REQUEST_COUNT_MAX)),
+        limit_wait(depot.list_selected_locks(&selection)),
         futures::future::OptionFuture::from(list_broken.map(limit_wait)),
     );
     let Ok(held) = held else { return (Vec::new(), None) };

@@ -6,11 +6,10 @@ use deltastore_client::{Client, Lock, Progress, Result, ignore_error};
 use deltastore_model::api::{BreakRequest, LockReference, ReleaseRequest};
 use deltastore_model::limits::LOCK_PATH_COUNT_MAX;
 use deltastore_model::{ErrorCode, LockRequestId};
-use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::remote::client::{Connection, Remote};
 use crate::remote::depot::Depot;
-use crate::remote::{CONCURRENT_REQUEST_COUNT, Cluster};
+use crate::remote::{CONCURRENT_REQUEST_COUNT, Cluster, map_concurrently};
 use crate::selection::Selection;
 use crate::state::locks::Grant;
 
@@ -20,15 +19,6 @@ impl Depot<'_> {
         &self,
         selection: &Selection,
     ) -> Result<BTreeMap<(String, LockRequestId), Lock>> {
-        self.list_locks_concurrently(selection, CONCURRENT_REQUEST_COUNT).await
-    }
-
-    /// Like `list_selected_locks`, with up to `request_count_max` requests at a time. Each needs a connection.
-    pub(crate) async fn list_locks_concurrently(
-        &self,
-        selection: &Selection,
-        request_count_max: usize,
-    ) -> Result<BTreeMap<(String, LockRequestId), Lock>> {
         let mut starts = Vec::from_iter(selection.list_roots().take(CONCURRENT_REQUEST_COUNT + 1));
         if starts.len() > CONCURRENT_REQUEST_COUNT {
             starts = vec![selection.get_common_prefix()];
@@ -37,8 +27,7 @@ impl Depot<'_> {
             let locks = self.cluster.list_locks(&self.prefix.join_key(start), false).await;
             ignore_error(locks, ErrorCode::Forbidden).map(Option::unwrap_or_default)
         };
-        let lists = stream::iter(starts).map(&list).buffered(request_count_max);
-        let listed = lists.try_concat().await?.into_iter();
+        let listed = map_concurrently(starts, list).await?.into_iter().flatten();
         let mut listed: BTreeMap<_, _> =
             listed.map(|lock| ((self.prefix.get_key(&lock.path), lock.grant), lock)).collect();
         listed.retain(|(key, _), _| selection.contains(key));
