@@ -91,6 +91,8 @@ FIXED_BUGS = [
     "leads/newest_pattern_file_differs_by_prefix",
     "reports/blame_credits_merged_lines_to_merger",
     "artist/save_after_syncs_needs_five_copies_of_file",
+    "artist/prefix_check_misses_stale_gzip_edit",
+    "artist/frame_boundaries_hide_stale_zstandard_edit",
     "farms/deep_directory_crashes_mount",
     "farms/mount_errors_wait_for_each_other",
     "farms/parallel_large_reads_give_eio_on_slow_disk",
@@ -107,6 +109,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
+    "artist/part_boundaries_hide_stale_edit",
     "abandoned_downloads_refuse_saves",
     "site_with_forked_layout_misses_restore --lost-voter",
     "old_layout_file_splits_cluster --copy",
