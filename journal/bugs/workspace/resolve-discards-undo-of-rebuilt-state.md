@@ -1,6 +1,7 @@
-# `resolve` discards a saved undo after a rebuild of the state (open)
+# `resolve` discards a saved undo after a rebuild of the state
 
 - **Found by** a model tester, on a real cluster.
 - **Symptom.** The advised `save PATH` conflicts, and the advised `resolve` exits 0 and restores the undone line.
 - **Cause.** The parent of the save is the old version that the file equals, so the merge sees no edit on that side.
-- **Test.** The scenario `branches/resolve_discards_saved_undo_of_rebuilt_workspace`, an expected failure.
+- **Fix.** `resolve` refuses a text merge if one side has a copy of the merge base whose parent is that base, and names `--take` and `--force`. Nothing shows which later versions the user undid, so saving it on the head could drop an unseen edit.
+- **Test.** The scenario `branches/resolve_discards_saved_undo_of_rebuilt_workspace`.

@@ -2,8 +2,8 @@
 
 Trigger: a user removes a colleague's line by hand, and `.deltastore/` is deleted and rebuilt. The user follows
 the advice "If it undoes a later version, run `deltastore save PATH`". That save has the old version as its parent,
-so it conflicts with the version that it undoes. The advised `resolve` sees no edit on this side, exits 0 with
-"merged", and restores the removed line in the head and the working file. The control keeps `.deltastore/`.
+so it conflicts with the version that it undoes. A merge sees no edit on this side, and would restore the removed
+line, so `resolve` must refuse it, and keep the undo with `--force`. The control keeps `.deltastore/`.
 """
 
 import shutil
@@ -27,7 +27,10 @@ def check_promise(cluster):
     status = user.run_command("save", "level.txt", "-m", "Undo the mistake").returncode
     if status == 3:
         status = user.run_command("resolve", "level.txt").returncode
-    has_mistake = user.has_line("level.txt", "mistake")
+    if status == 3:
+        user.require_command("resolve", "level.txt", "--force")
+    clone = Workspace.create_clone(cluster, "game/main", "result")
+    has_mistake = any(workspace.has_line("level.txt", "mistake") for workspace in (user, clone))
     return report_result(
         "the undo stays", f"status={status} has_mistake={has_mistake}", not has_mistake
     )

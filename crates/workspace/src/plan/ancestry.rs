@@ -124,6 +124,27 @@ impl Ancestry {
             && ours.symmetric_difference(&theirs).any(|id| self.copy_ids.contains(id))
     }
 
+    /// Returns whether one of `sides` has saved its merge base with another side again, as a copy of it.
+    /// That undoes some later versions, and a merge from that base would restore them.
+    pub fn has_saved_undo(&self, sides: &[VersionId]) -> bool {
+        let is_undo = |version: &Version, base: &Version| {
+            version.parents == [base.id]
+                && version.copied_from.as_ref().is_some_and(|source| source.id == base.id)
+                && version.path.as_str() == base.path.as_str()
+                && FileValue::from_version(version) == FileValue::from_version(base)
+        };
+        let copies = self.history.iter().filter(|version| {
+            version.copied_from.as_ref().is_some_and(|source| version.parents == [source.id])
+        });
+        let mut pairs = copies.flat_map(|copy| {
+            let (ours, theirs): (Vec<VersionId>, Vec<VersionId>) =
+                sides.iter().partition(|id| self.collect_ancestors(&[**id]).contains(&copy.id));
+            let bases = theirs.into_iter().flat_map(move |id| self.list_merge_bases(&ours, id));
+            bases.map(move |base| (copy, base))
+        });
+        pairs.any(|(copy, base)| is_undo(copy, base))
+    }
+
     /// Returns whether a restore may have lost the latest common ancestor of `ours` and `theirs`, or the
     /// link to it. A lost version that was saved again may descend from any other lost one, and
     /// from a version that was deleted, which only a rename or a copy continues.

@@ -41,6 +41,10 @@ const UNCLEAR_MARKERS_MESSAGE: &str = "A set of its conflict markers is incomple
 const LARGE_TEXT_MESSAGE: &str = "A version of it exceeds the 64 MiB that can be merged by lines. Add \
     --take ID to keep one head, or --force to keep the working file, and drop the other heads' edits.";
 
+const SAVED_UNDO_MESSAGE: &str = "One head repeats an earlier version to undo later edits, which a \
+    merge would restore. Add --take ID to keep one head, or --force to keep the working file, and drop \
+    the other heads' edits.";
+
 /// The texts of a merge whose edits overlap.
 pub struct MergeInputs<'a> {
     pub path: &'a str,
@@ -61,6 +65,8 @@ pub struct MergedHeads {
     has_mode_conflict: bool,
     /// Whether `text` has lines of the user that no version has.
     has_edits: bool,
+    /// See `Ancestry::has_saved_undo`.
+    has_saved_undo: bool,
     ours: Vec<u8>,
     /// The base and theirs of each step.
     steps: Vec<[Vec<u8>; 2]>,
@@ -74,6 +80,7 @@ fn merge_all((ours, mode): Text, others: Vec<(Option<Text>, Text)>) -> MergedHea
         mode,
         has_mode_conflict: false,
         has_edits: false,
+        has_saved_undo: false,
         ours,
         steps: Vec::new(),
     };
@@ -131,7 +138,8 @@ pub async fn merge_heads(
         let Some(theirs) = read_text(depot, &head.path, head.base).await? else { return Ok(None) };
         others.push((base, theirs));
     }
-    Ok(Some(merge_all(ours, others)))
+    let has_saved_undo = ancestors.ancestry.has_saved_undo(&ids);
+    Ok(Some(MergedHeads { has_saved_undo, ..merge_all(ours, others) }))
 }
 
 /// Returns `None` unless the working file is a regular file with text.
@@ -173,7 +181,8 @@ async fn merge_into_edit(
             None => {}
         }
     }
-    Ok((!others.is_empty()).then(|| merge_all(ours, others)))
+    let has_saved_undo = ancestors.ancestry.has_saved_undo(&merged_ids);
+    Ok((!others.is_empty()).then(|| MergedHeads { has_saved_undo, ..merge_all(ours, others) }))
 }
 
 /// A merge of heads that `resolve` has written and no command has saved.
@@ -269,6 +278,7 @@ async fn reopen_merge(
         mode,
         has_mode_conflict: false,
         has_edits: false,
+        has_saved_undo: false,
         ours,
         steps,
     }))
@@ -387,6 +397,12 @@ pub async fn merge_files(
                 }
                 continue;
             };
+            if merged.has_saved_undo {
+                if !options.is_forced {
+                    report.add_refusal(path, SAVED_UNDO_MESSAGE);
+                }
+                continue;
+            }
             source = Some(start);
             (merged, heads)
         };
