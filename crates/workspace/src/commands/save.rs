@@ -26,6 +26,7 @@ use futures::future::{Either, select};
 
 use crate::commands::branch_merge::pending::{check_pending_merge, create_placeholder};
 use crate::commands::edit::set_marks;
+use crate::commands::executor::added_files::describe_ignored_additions;
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::executor::permissions::update_permissions;
 use crate::commands::gate::pending_save::{SaveAttempt, settle_pending_save};
@@ -411,6 +412,9 @@ pub(crate) async fn select_unsaved_files(
     if !report.failures.is_empty() {
         return Ok(Vec::new());
     }
+    let mut warnings = describe_ignored_additions(workspace, selection, &candidates)?;
+    warnings.retain(|warning| !report.locks.warnings.contains(warning));
+    report.locks.warnings.extend(warnings);
     let mut unsaved = hash_candidates(workspace, depot, candidates, report)?;
     if !options.allows_busy_files {
         exclude_open_files(&*workspace.files, &mut unsaved, report).await;

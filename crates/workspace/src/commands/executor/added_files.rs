@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, HashSet};
 use deltastore_client::Result;
 use deltastore_model::Content;
 
-use crate::names::is_marker;
+use crate::names::{IGNORE_FILE, is_marker};
 use crate::plan::{Write, WriteSource};
+use crate::selection::Selection;
 use crate::state::{State, Update, setting};
 use crate::working_copy::locator::Locator;
 use crate::working_copy::scan::Candidate;
@@ -23,7 +24,16 @@ pub fn record_added_files(state: &State, update: &mut Update, writes: &[Write]) 
     let added = added.filter_map(|write| {
         Some((write.key.clone(), (write.target.get_base_id(), write.value?.content)))
     });
-    state.change_setting(update, setting::ADDED_FILES, |files| files.extend(added))
+    let moves = writes
+        .iter()
+        .filter(|write| matches!(write.source, WriteSource::Move) && !write.target.is_tracked());
+    state.change_setting(update, setting::ADDED_FILES, |files| {
+        let moved = Vec::from_iter(moves.filter_map(|write| {
+            let (_, content) = files.get(&writes[write.renamed_from?].key)?;
+            Some((write.key.clone(), (write.target.get_base_id(), *content)))
+        }));
+        files.extend(added.chain(moved))
+    })
 }
 
 /// Returns, by key, the written contents of the added files that have got no version since.
@@ -48,6 +58,29 @@ pub fn has_added_content(
         let local = workspace.files.inspect_file(location.clone(), file, None);
         local.is_ok_and(|local| local.value.content == *content)
     })
+}
+
+/// Returns a warning for each added file in `selection` that is not among the scan's `candidates`, because
+/// it has changed and a pattern ignores it.
+pub fn describe_ignored_additions(
+    workspace: &Workspace,
+    selection: &Selection,
+    candidates: &[Candidate],
+) -> Result<Vec<String>> {
+    let mut added_files = list_added_files(&workspace.state)?;
+    added_files.retain(|key, _| selection.contains(key) && !is_marker(key));
+    for candidate in candidates.iter().filter(|candidate| candidate.location.is_some()) {
+        added_files.remove(&candidate.key);
+    }
+    let mut locator = Locator::new(&*workspace.files);
+    let paths = added_files.keys().filter_map(|key| locator.find_file(key).ok()?);
+    let describe_path = |path| {
+        format!(
+            "path={path:?} is left out, because it has changed since a command added it, and a \
+             pattern ignores it; to store it, except it with `!` in {IGNORE_FILE}"
+        )
+    };
+    Ok(paths.map(describe_path).collect())
 }
 
 /// Forgets the added files that are saved or absent, and the markers, which the scan finds.
