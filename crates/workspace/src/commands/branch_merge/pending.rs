@@ -32,6 +32,7 @@ use crate::selection::Selection;
 use crate::state::pending::PendingEntry;
 use crate::state::pending_merge::{MergedPath, OpenConflict, PendingMerge};
 use crate::state::setting;
+use crate::working_copy::locator::Locator;
 use crate::workspace::Workspace;
 
 /// A change needs an entry, so a merge that alters no file deletes a path with this start, which never
@@ -180,9 +181,19 @@ pub async fn resolve_merged_files(
     let (side, is_forced, tool) = (options.take.as_deref(), options.is_forced, options.tool);
     let merge = workspace.state.get_setting(setting::PENDING_MERGE)?;
     let Some(mut merge) = merge.filter(|merge| merge.is_written) else { return Ok(None) };
+    let source_paths = merge.conflicts.iter().filter_map(|c| c.description.source_path.as_deref());
+    let mut occupied_keys = HashSet::<_>::from_iter(source_paths.map(fold_path));
+    let mut locator = Locator::new(&*workspace.files);
+    occupied_keys
+        .retain(|key| selection.contains(key) && matches!(locator.find_file(key), Ok(Some(_))));
     let is_selected = |conflict: &mut OpenConflict| {
-        let MergeConflict { path, source_path, .. } = &conflict.description;
-        source_path.iter().chain([path]).any(|path| selection.contains(&fold_path(path)))
+        let MergeConflict { path, source_path, kind } = &conflict.description;
+        // A source's path that has another working file names that file, unless the path is the conflict.
+        let is_path_conflict =
+            matches!(kind, MergeConflictKind::Renamed | MergeConflictKind::Blocked);
+        let source_key = source_path.as_deref().map(fold_path);
+        let source_key = source_key.filter(|key| is_path_conflict || !occupied_keys.contains(key));
+        source_key.into_iter().chain([fold_path(path)]).any(|key| selection.contains(&key))
     };
     let mut conflicts = Vec::from_iter(merge.conflicts.extract_if(.., is_selected));
     let keys = merge.files.keys().map(String::as_str).filter(|key| selection.contains(key));
