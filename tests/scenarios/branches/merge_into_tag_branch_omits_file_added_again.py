@@ -1,9 +1,9 @@
 """R4: `merge` brings all unmerged changes of a related branch.
 
 Trigger: since its last sync, a workspace has added and deleted a file. A colleague adds that path again, branches a
-feature, and deletes it in main. The first workspace, which has seen none of that, is tagged. `locate_tagged_file`
-takes the last deletion before the tag's time for the tag's own, so `merge` answers that the tag's branch has all
-changes of the feature, and omits the file. In the control, the colleague deletes it after the tag.
+feature, and deletes it in main. The first workspace, which has seen none of that, is tagged. If the last
+deletion before the tag's time counts as the tag's own, `merge` omits the file. In the control, the colleague deletes
+it after the tag.
 """
 
 import harness

@@ -43,6 +43,15 @@ impl Client {
             let time = tag.tag.as_ref().map(|reply| reply.tag.time);
             heads = self.get_log(&path, None).await?;
             heads.retain(|version| version.deleted && Some(version.time) <= time);
+            // If the tag's numbered tree lacks the file too, only the next deletion is surely in the tag.
+            let is_deletion = |id| heads.iter().any(|version| version.change == id);
+            let (earlier, later) =
+                changes.split_at(changes.partition_point(|c| c.number <= tag.position.number));
+            if earlier.last().is_none_or(|change| is_deletion(change.id))
+                && let Some(first) = later.iter().find(|change| is_deletion(change.id))
+            {
+                heads.retain(|version| version.change == first.id);
+            }
         }
         let is_tagged = |id| heads.iter().any(|version| version.change == id);
         let last = changes.iter().rfind(|change| is_tagged(change.id));
