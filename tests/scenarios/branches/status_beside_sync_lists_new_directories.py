@@ -1,6 +1,6 @@
 """W2: `status` works beside another command, and shows no false edits.
 
-Trigger: `sync` has created new directories, and has not yet written their files. `status` lists them as added
+Trigger: `sync` has created new directories, and has not yet written their files. `status` must not list them as added
 empty directories. The script stops `sync` with SIGSTOP at that point. In the control, `sync` ends first.
 """
 

@@ -10,6 +10,8 @@ use crate::commands::held_locks::{partition_locks, recover_locks, settle_locks};
 use crate::commands::lost_versions::check_history;
 use crate::commands::observe::{expand_selection, find_unmatched_paths, refresh_file};
 use crate::commands::resolve::renames::report_renames;
+use crate::names::is_marker;
+use crate::paths::{list_ancestors, split_path};
 use crate::plan::collision::{find_collisions, report_collisions};
 use crate::remote::depot::Depot;
 use crate::report::{
@@ -69,7 +71,17 @@ pub fn collect_status(workspace: &mut Workspace, selection: &Selection) -> Resul
     // A running command may have written files since the snapshot. It records each write beforehand.
     while workspace.is_snapshot && !report.files.is_empty() {
         let listed = report.files.iter().map(|file| fold_path(&file.path)).collect();
-        let confirmed = compare_files(&mut workspace.open_snapshot()?, &listed)?.files;
+        let mut snapshot = workspace.open_snapshot()?;
+        let mut confirmed = compare_files(&mut snapshot, &listed)?.files;
+        // It creates a directory before the files in it.
+        let writes = snapshot.state.get_or_default(setting::PENDING_WRITES)?.writes;
+        let directories = list_ancestors(writes.iter().map(|(key, ..)| key.as_str()));
+        confirmed.retain(|file| {
+            let key = fold_path(&file.path);
+            !(is_marker(&key)
+                && file.kind == ChangeKind::Added
+                && directories.contains(split_path(&key).0))
+        });
         let keys = HashSet::<_>::from_iter(confirmed.iter().map(|file| fold_path(&file.path)));
         let file_count = report.files.len();
         report.files.retain(|file| keys.contains(&fold_path(&file.path)));
