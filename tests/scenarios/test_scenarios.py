@@ -91,6 +91,7 @@ FIXED_BUGS = [
     "branches/save_skips_edited_unshelved_file",
     "branches/merge_into_tag_branch_omits_file_added_again",
     "branches/status_beside_sync_lists_new_directories",
+    "branches/save_stores_file_ignored_before_blank_cr_lines",
     "clients/import_of_future_commit_replaces_later_times",
     "leads/newest_pattern_file_differs_by_prefix",
     "reports/blame_credits_merged_lines_to_merger",
@@ -123,7 +124,6 @@ OPEN_BUGS = [
     "branches/blame_credits_merge_after_rename_in_copied_branch",
     "branches/merge_refuses_imported_branch_of_merge_commit",
     "branches/merge_refuses_imported_lines_with_common_hotfix",
-    "branches/save_stores_file_ignored_before_blank_cr_lines",
     "clients/import_of_future_commit_replaces_later_times --exact",
     "reports/imported_branch_cannot_be_merged",
 ]

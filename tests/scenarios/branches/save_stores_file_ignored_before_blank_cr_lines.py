@@ -1,8 +1,7 @@
 """W18: the ignore file applies, and a CR is a line end in a file that also has LF.
 
 Trigger: in such a file, a pattern that ends with CR is followed by two empty CR lines, or by one empty CRLF line.
-`parse_patterns` keeps each CR that precedes another, so the pattern gets a trailing CR, and `save` publishes the
-files without a warning. The control has no empty lines.
+If the pattern keeps a trailing CR, `save` publishes its files. The control has no empty lines.
 """
 
 import harness

@@ -29,11 +29,16 @@ fn parse_patterns(bytes: &[u8]) -> io::Result<Vec<Pattern>> {
     }
     // A file with both line ends may be in a tag, so it cannot be refused. The usual patterns for macOS
     // have a CR of their own, as in `Icon[\r]` and `Icon\r\r\n`.
-    let mut bytes = bytes.to_vec();
-    for index in 1..bytes.len() {
-        if bytes[index - 1] == b'\r' && !b"]\r\n".contains(&bytes[index]) {
-            bytes[index - 1] = b'\n';
+    let (mut bytes, mut start) = (bytes.to_vec(), 0);
+    while start < bytes.len() {
+        let cr_count = bytes[start..].iter().take_while(|&&byte| byte == b'\r').count();
+        let end = start + cr_count;
+        if cr_count > 0 && bytes.get(end) != Some(&b']') {
+            let first = if bytes[..start].ends_with(b"Icon") { end - 1 } else { start };
+            let has_lf = bytes.get(end) == Some(&b'\n');
+            bytes[first..end - usize::from(has_lf)].fill(b'\n');
         }
+        start = end + 1;
     }
     let lines = bytes.split_inclusive(|&byte| byte == b'\n');
     // Patterns are folded like keys, so that they match in any case and normalization form.
@@ -142,6 +147,7 @@ mod tests {
             &b"*.tmp\nBuild/\n!keep.tmp"[..],
             b"\xef\xbb\xbf*.tmp\r\n\r\n# caf\xe9\r\nBuild/ \r\n!keep.tmp\r\n",
             b"*.tmp\rBuild/\r!keep.tmp\n",
+            b"*.tmp\r\r\rBuild/\r\r\n!keep.tmp\n",
             b"Icon[\r]\nIcon\r\r\n*.tmp\nBuild/\n!keep.tmp\n",
         ];
         for text in texts {
@@ -149,6 +155,7 @@ mod tests {
             assert!(matches_path(text, "art/build", true));
             assert!(!matches_path(text, "art/build", false));
             assert!(!matches_path(text, "keep.tmp", false));
+            assert!(!matches_path(text, "icon", true));
         }
     }
 
