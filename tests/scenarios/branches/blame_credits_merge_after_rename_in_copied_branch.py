@@ -1,7 +1,7 @@
 """`blame` shows the version that introduced each line, and follows merged lines into their source.
 
-Trigger: a branch that is stored as copies has renamed the file. The merge follows the rename, but `find_source`
-needs an equal `file_id` or an equal path, so the source's line is credited to the merge. The control has no rename.
+Trigger: a branch that is stored as copies has renamed the file. The merge follows the rename, although the source's
+file has another `file_id` and another path. The control has no rename.
 """
 
 import json

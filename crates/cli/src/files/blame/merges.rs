@@ -67,10 +67,16 @@ impl<'a> MergeFinder<'a> {
             let heads = files.filter_map(|file| file.heads.into_iter().rfind(|head| !head.deleted));
             // A branch that is stored as copies has ids of its own.
             let own_path = convert_path(version);
+            let same_file = history.iter().filter(|v| {
+                v.file_id == version.file_id && v.path.get_folded().starts_with(directory)
+            });
+            let other_paths = Vec::from_iter(same_file.filter_map(convert_path));
             let ranked = heads.map(|head| {
+                let has_other_path =
+                    other_paths.iter().any(|path| path.get_folded() == head.path.get_folded());
                 let has_path =
                     own_path.as_ref().map(FilePath::get_folded) == Some(head.path.get_folded());
-                ([head.file_id == version.file_id, has_path], head)
+                ([head.file_id == version.file_id, has_path, has_other_path], head)
             });
             let best =
                 ranked.filter(|(rank, _)| rank.contains(&true)).max_by_key(|(rank, _)| *rank);
