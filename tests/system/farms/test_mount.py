@@ -5,6 +5,7 @@ import mmap
 import os
 import re
 import shutil
+import stat
 import tempfile
 from contextlib import contextmanager
 from pathlib import Path
@@ -263,6 +264,10 @@ async def test_refusals_name_their_cause_and_mount_nothing(cluster, tmp_path):
         assert await mount.process.wait() == 0
 
 
+@pytest.mark.skipif(
+    not os.stat("/dev/fuse").st_mode & stat.S_IWOTH,
+    reason="only root may open /dev/fuse on this machine; udev gives it mode 666",
+)
 async def test_an_ordinary_user_mounts_updates_and_replaces_a_killed_mount(cluster):
     admin = cluster.nodes[0].client
     first = await admin.save_file("user/file", b"1" * 2 * MIB)
