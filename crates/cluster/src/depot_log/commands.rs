@@ -110,8 +110,13 @@ impl Request for SubmitCommand {
     async fn serve(mut self, log: &Arc<DepotLog>, view: &Arc<View>) -> Outcome<Self::Reply> {
         log.replica.check_ready(view, self.partition)?;
         // A leader that only the sender cannot reach is not replaced: the command is forwarded.
-        let mut peers = view.get_peers(&std::mem::take(&mut self.silent_names));
-        peers.retain(|peer| peer.get_health() == Health::Healthy);
+        // That sender may not have heard that it is slow, so the order is this node's.
+        let silent_names = std::mem::take(&mut self.silent_names);
+        let earlier = list_candidates(view, self.partition).into_iter().take_while(|p| !p.is_self);
+        let mut peers = Vec::from_iter(earlier);
+        peers.retain(|peer| {
+            peer.get_health() == Health::Healthy && silent_names.contains(&peer.name)
+        });
         if std::mem::take(&mut self.is_first_choice) {
             // The sender has not heard that this node is slow.
             peers.extend(find_substitute(view, self.partition));

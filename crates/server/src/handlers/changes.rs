@@ -213,6 +213,16 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
     let selector: ChangeSelector = call.get_parameter()?.parse().map_err(create_request_error)?;
     let (node, scope) = (call.service.node.clone(), DepotPrefix::parse(call, &query.prefix)?);
     let number = find_change(call, &scope.depot, selector.clone()).await?.number;
+    let create_absence_error = || {
+        ErrorCode::NotFound.with_message(format!(
+            "change={selector} has no readable file under prefix={:?}; see `deltastore changes`",
+            query.prefix
+        ))
+    };
+    // Number 0 is the empty tree, which no replica has a change for.
+    if number == 0 {
+        return Err(create_absence_error().into());
+    }
     let filter = scope.create_filter(number..number + 1);
     let cursor =
         call.open_listing_cursor(&scope.prefix, query.cursor.as_deref())?.unwrap_or_default();
@@ -226,12 +236,7 @@ pub async fn get_change(call: &mut Call) -> HandlerResult {
         true => node.search_changes(filter).await?.changes.pop(),
         false => Some(page.change.clone()),
     };
-    let change = change.ok_or_else(|| {
-        ErrorCode::NotFound.with_message(format!(
-            "change={selector} has no readable file under prefix={:?}; see `deltastore changes`",
-            query.prefix
-        ))
-    })?;
+    let change = change.ok_or_else(create_absence_error)?;
     let viewer = Viewer::new(call);
     reply_json(&ChangeFilesReply {
         versions: page.versions.into_iter().map(|head| describe_head(&viewer, head)).collect(),
