@@ -170,6 +170,13 @@ impl Fetcher {
                 outcome => return outcome,
             }
         }
+        // The slow owner has the content of a copy or rename, and `source` may be at another site.
+        if self.is_acting_for_slow_owner(name.key) {
+            self.promote_fallback_chain(name.get_id()).await;
+            if self.holder.verify_own_copy(name).await {
+                return Ok(());
+            }
+        }
         let options = FetchOptions { source, is_exhaustive: false, accepts_own_copy: false };
         Box::pin(self.fetch_contents(&[name], options)).await.swap_remove(0)
     }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{Content, ContentHash};
+use deltastore_model::{Content, ContentHash, StorageKey};
 use deltastore_store::ContentStore;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,13 @@ impl Request for ExportLink {
 }
 
 impl Fetcher {
+    /// Returns whether this node is the first fallback holder of `key`, whose owner is slow.
+    pub(super) fn is_acting_for_slow_owner(&self, key: StorageKey) -> bool {
+        let view = self.rpc.get_view();
+        let holders = view.get_assigned_holders(view.get_site(), key);
+        matches!(&holders[..], [owner, fallback, ..] if fallback.is_self && owner.is_slow())
+    }
+
     /// Returns another holder and its chain, if that has a content that this node lacks: the first
     /// fallback holder if this node is the owner, and a slow owner if this node is that fallback holder.
     pub(super) async fn find_fallback_chain(
@@ -77,7 +84,7 @@ impl Fetcher {
         }
         let peer = match &view.get_assigned_holders(view.get_site(), id.0)[..] {
             [owner, fallback, ..] if owner.is_self => fallback.clone(),
-            [owner, fallback, ..] if fallback.is_self && owner.is_slow() => owner.clone(),
+            [owner, ..] if self.is_acting_for_slow_owner(id.0) => owner.clone(),
             _ => return None,
         };
         let links = self.rpc.call_unless_silent(view, &peer, ListLinks(id)).await.ok()?;
