@@ -108,9 +108,8 @@ async fn resolve_path(
         keeps_open: false,
         matches_options: &|save| matches_choice(save, options),
     };
-    if settle_pending_save(workspace, depot, attempt, report).await?
-        && (options.take.is_some() || destination.is_some())
-    {
+    let is_repeated = settle_pending_save(workspace, depot, attempt, report).await?;
+    if is_repeated && (options.take.is_some() || destination.is_some()) {
         // A choice is for one conflict, and the repeated save has made it.
         return Ok(());
     }
@@ -130,6 +129,8 @@ async fn resolve_path(
         keys.iter().map(String::as_str).chain([key]),
     )?;
     let mut entries = plan_kept_renames(&workspace.state, &selection)?;
+    // The state lists the deletions that the repeated save has merged until `finish_save`.
+    entries.retain(|entry| !is_repeated || report.files.iter().all(|file| file.path != entry.path));
     let is_choice = options.take.is_some() || destination.is_some();
     let has_several_names = !entries.is_empty();
     entries.retain(|entry| !is_choice && !shown.contains_key(&fold_path(&entry.path)));
