@@ -112,6 +112,10 @@ FIXED_BUGS = [
     "operator/replication_lag_restarts_from_zero",
     "review/systemd_unit_refuses_mincore",
     "storage/failing_fsync_stops_reads",
+    "storage/rename_beside_slow_node_sends_files_over_wan",
+    "operator/twice_damaged_restore_gives_branch_older_source",
+    "artist/repeated_resolve_of_renames_stores_two_versions",
+    "artist/repeated_resolve_of_renames_stores_two_versions --lost-request",
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
@@ -126,6 +130,7 @@ OPEN_BUGS = [
     "branches/merge_refuses_imported_lines_with_common_hotfix",
     "clients/import_of_future_commit_replaces_later_times --exact",
     "reports/imported_branch_cannot_be_merged",
+    "operator/merge_after_damaged_restore_omits_intact_changes",
 ]
 # Their set-up must win a race. One that has lost it has shown nothing, and is repeated.
 RACING_SETUPS = [

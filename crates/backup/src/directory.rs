@@ -233,7 +233,7 @@ impl Backup {
     pub fn find_version(&self, path: &FilePath, id_prefix: &str) -> Result<Version> {
         let mut found = self.search_versions(path, id_prefix)?;
         if found.is_empty() && self.check_snapshot().is_ok_and(|(_, is_whole)| !is_whole) {
-            found = self.salvage_records()?.search_versions(path, id_prefix)?;
+            found = self.salvage_records()?.0.search_versions(path, id_prefix)?;
         }
         let count = found.len();
         ensure!(count == 1, "the backup has {count} versions of path={path:?} with id={id_prefix}");

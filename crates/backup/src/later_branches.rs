@@ -3,6 +3,7 @@
 //! Their depots' numbers from the loss on are reserved. The intact changes get the next ones in their
 //! original order, and each branch starts from the same change as before, or the last intact one before
 //! it. It keeps its id, from which those of its inherited versions derive, so their children apply too.
+//! A branch is dropped if the lost records leave open which change that is.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -63,6 +64,7 @@ fn list_events(
     target: &Catalog,
     depot: &str,
     remainder: &Remainder,
+    stored: &Snapshot,
     changes: &BTreeMap<ChangeId, UnnumberedChange>,
 ) -> Result<(Vec<Event>, u64)> {
     let partition = compute_partition(depot);
@@ -107,65 +109,92 @@ fn list_events(
             });
         }
     }
+    if stored.log_lengths.get(usize::from(partition)).is_some_and(|&length| next_index < length) {
+        events.push(Event::LostEntries);
+    }
     Ok((events, unnamed.len() as u64))
 }
 
-/// Returns the last original number after each of `events`, which lead from `start` to `end`.
+/// The least and the greatest number that a change or branch may have had.
+type NumberBounds = [ChangeNumber; 2];
+
+/// Returns the bounds of the last original number after each of `events`, which lead from `start` to
+/// `end`. A manifest of an earlier release has no `end`.
 ///
-/// The numbers that no intact record explains go to the first lost changes, and the rest to the first lost
-/// entries. That is exact for one damaged range of the catalog.
-fn compute_original_numbers(
+/// The numbers that no intact record explains go to the last lost records for the lower bound, and to the
+/// first ones for the upper bound.
+fn compute_number_bounds(
     events: &[Event],
-    start: ChangeNumber,
-    end: ChangeNumber,
-) -> Vec<ChangeNumber> {
-    let count_numbers = |mut change_count: u64, mut entry_number_count: u64| {
-        let advance = |number: &mut ChangeNumber, event: &Event| {
-            *number += match event {
-                Event::Change(_) | Event::Branch(_) => 1,
-                Event::LostChange if change_count == 0 => 0,
-                Event::LostChange => {
-                    change_count -= 1;
-                    1
-                }
-                Event::LostEntries => std::mem::take(&mut entry_number_count),
-                Event::Reserve(last_number) => last_number.saturating_sub(*number),
-            };
-            Some(*number)
+    mut start: ChangeNumber,
+    end: Option<ChangeNumber>,
+) -> Vec<NumberBounds> {
+    let is_intact = |event: &Event| matches!(event, Event::Change(_) | Event::Branch(_));
+    let mut bounds = Vec::new();
+    for segment in events.split_inclusive(|event| matches!(event, Event::Reserve(_))) {
+        let intact_end = start + segment.iter().filter(|event| is_intact(event)).count() as u64;
+        let (lost_count_min, lost_count_max) = match (segment.last(), end) {
+            (Some(Event::Reserve(number)), _) => (0, number.saturating_sub(intact_end)),
+            (_, Some(end)) => (end.saturating_sub(intact_end), end.saturating_sub(intact_end)),
+            (_, None) => (0, u64::from(u32::MAX)),
         };
-        Vec::from_iter(events.iter().scan(start, advance))
-    };
-    let lost_count = end.saturating_sub(count_numbers(0, 0).pop().unwrap_or(start));
-    let change_count = events.iter().filter(|event| matches!(event, Event::LostChange)).count();
-    count_numbers(lost_count, lost_count.saturating_sub(change_count as u64))
+        let get_capacity = |event: &Event| match event {
+            Event::LostChange => 1,
+            Event::LostEntries => lost_count_max,
+            _ => 0,
+        };
+        let (total_capacity, mut capacity) = (segment.iter().map(get_capacity).sum::<u64>(), 0);
+        for event in segment {
+            capacity += get_capacity(event);
+            start += u64::from(is_intact(event));
+            let lost_counts =
+                [lost_count_min.saturating_sub(total_capacity - capacity), lost_count_max];
+            bounds.push(lost_counts.map(|count| start + count.min(capacity)));
+        }
+        start += lost_count_max;
+    }
+    bounds
 }
 
 /// The part of one depot's history that is yet to be numbered again.
 struct DepotReplay {
     /// With their original numbers.
-    events: std::vec::IntoIter<(Event, ChangeNumber)>,
+    events: std::vec::IntoIter<(Event, NumberBounds)>,
     /// The last number before the loss.
     intact_number: ChangeNumber,
-    /// By original number, the changes and branches that have a new one.
-    renumbered_ids: BTreeMap<ChangeNumber, ChangeId>,
+    /// The changes and branches that have a new number, in the order of their original ones.
+    renumbered_ids: Vec<(NumberBounds, ChangeId)>,
+    dropped_branches: Vec<Branch>,
 }
 
 impl DepotReplay {
-    /// Numbers the changes before the next branch, and creates that.
+    /// Numbers the changes before the next branch, and creates or drops that.
     fn create_next_branch(&mut self, target: &Catalog, depot: &str) -> Result<()> {
         // The reservation has closed the earlier times, so each number gets the first open one.
         let (mut operations, time_us) = (Vec::new(), 0);
-        for (event, original_number) in self.events.by_ref() {
+        for (event, bounds) in self.events.by_ref() {
             match event {
                 Event::Change(id) if target.get_stamp(id)?.is_some() => {
                     operations.push(LogOperation::Number { id, time_us });
-                    self.renumbered_ids.insert(original_number, id);
+                    self.renumbered_ids.push((bounds, id));
                 }
                 Event::Branch(later) => {
                     append_operations(target, depot, &operations)?;
                     let LaterBranch { mut branch, id, site, .. } = *later;
-                    let query = match self.renumbered_ids.range(..=branch.source.number).last() {
-                        Some((_, &id)) => NumberQuery::Change(id),
+                    let [count_max, count_min] = [0, 1].map(|index| {
+                        (self.renumbered_ids)
+                            .partition_point(|(bounds, _)| bounds[index] <= branch.source.number)
+                    });
+                    let source_path = branch.source.get_folded_directory();
+                    let is_source_dropped = self.dropped_branches.iter().any(|dropped| {
+                        let path = dropped.get_folded_destination();
+                        path.starts_with(&source_path) || source_path.starts_with(&path)
+                    });
+                    if count_min != count_max || is_source_dropped {
+                        self.dropped_branches.push(branch);
+                        break;
+                    }
+                    let query = match self.renumbered_ids[..count_min].last() {
+                        Some(&(_, id)) => NumberQuery::Change(id),
                         None => NumberQuery::Number(branch.source.number.min(self.intact_number)),
                     };
                     let source = target.find_numbered_change(depot, query)?.unwrap_or_default();
@@ -174,7 +203,7 @@ impl DepotReplay {
                         LogOperation::RestoreBranch { branch: branch.into(), id, site, time_us };
                     append_operations(target, depot, &[operation])?;
                     if target.find_numbered_change(depot, NumberQuery::Change(id))?.is_some() {
-                        self.renumbered_ids.insert(original_number, id);
+                        self.renumbered_ids.push((bounds, id));
                     }
                     break;
                 }
@@ -186,17 +215,18 @@ impl DepotReplay {
 }
 
 /// Continues the logs of `target`, which has the records of `source` that apply without `remainder`.
+/// Returns the destinations of the branches that it drops.
 pub(crate) fn restore_later_branches(
     source: &Catalog,
     target: &Catalog,
     remainder: Remainder,
     stored: &Snapshot,
     mut reservations: BTreeMap<Partition, Vec<LogOperation>>,
-) -> Result<()> {
+) -> Result<Vec<String>> {
     let branches = remainder.entries.values().filter_map(|(_, entry)| entry.get_branch());
     let depots = BTreeSet::from_iter(branches.map(|branch| branch.destination.get_depot()));
     if depots.is_empty() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     let partitions = BTreeSet::from_iter(depots.iter().copied().map(compute_partition));
     let mut changes = BTreeMap::new();
@@ -214,11 +244,11 @@ pub(crate) fn restore_later_branches(
     let (mut replays, mut branch_depots) = (BTreeMap::new(), BTreeMap::new());
     let intact_numbers = target.list_last_numbers()?;
     for &depot in &depots {
-        let (events, unnumbered_count) = list_events(target, depot, &remainder, &changes)?;
+        let (events, unnumbered_count) = list_events(target, depot, &remainder, stored, &changes)?;
         let last_number = stored.last_numbers.as_ref().and_then(|numbers| numbers.get(depot));
-        let end = last_number.map_or(0, |number| number.saturating_sub(unnumbered_count));
+        let end = last_number.map(|number| number.saturating_sub(unnumbered_count));
         let start = intact_numbers.get(depot).copied().unwrap_or(0);
-        let numbers = compute_original_numbers(&events, start, end);
+        let numbers = compute_number_bounds(&events, start, end);
         for event in &events {
             if let Event::Branch(later) = event {
                 branch_depots.insert(later.sequence, depot);
@@ -228,7 +258,8 @@ pub(crate) fn restore_later_branches(
         let replay = DepotReplay {
             events: Vec::from_iter(events.into_iter().zip(numbers)).into_iter(),
             intact_number: last.number,
-            renumbered_ids: BTreeMap::new(),
+            renumbered_ids: Vec::new(),
+            dropped_branches: Vec::new(),
         };
         replays.insert(depot, replay);
     }
@@ -247,7 +278,9 @@ pub(crate) fn restore_later_branches(
             replay.create_next_branch(target, depot)?;
         }
         maintain_catalog(target)
-    })
+    })?;
+    let dropped_branches = replays.into_values().flat_map(|replay| replay.dropped_branches);
+    Ok(dropped_branches.map(|branch| branch.destination.to_string()).collect())
 }
 
 #[cfg(test)]
@@ -258,11 +291,14 @@ mod tests {
     fn lost_records_take_the_numbers_that_no_intact_one_explains() {
         let create_change = || Event::Change(ChangeId::default());
         let events = [Event::LostChange, create_change(), Event::LostEntries, create_change()];
-        // The lost change was of another depot, of this one, and of this one beside a lost branch.
-        assert_eq!(compute_original_numbers(&events, 10, 12), [10, 11, 11, 12]);
-        assert_eq!(compute_original_numbers(&events, 10, 13), [11, 12, 12, 13]);
-        assert_eq!(compute_original_numbers(&events, 10, 14), [11, 12, 13, 14]);
-        let events = [create_change(), Event::Reserve(20), create_change()];
-        assert_eq!(compute_original_numbers(&events, 10, 21), [11, 20, 21]);
+        // The lost change was of another depot, or one number or two went to either loss.
+        let compute = |events: &[Event], end| compute_number_bounds(events, 10, end);
+        assert_eq!(compute(&events, Some(12)), [[10, 10], [11, 11], [11, 11], [12, 12]]);
+        assert_eq!(compute(&events, Some(13)), [[10, 11], [11, 12], [12, 12], [13, 13]]);
+        assert_eq!(compute(&events, Some(14)), [[10, 11], [11, 12], [13, 13], [14, 14]]);
+        assert_eq!(compute(&events[..2], Some(12)), [[11, 11], [12, 12]]);
+        assert_eq!(compute(&events[..2], None), [[10, 11], [11, 12]]);
+        let events = [Event::LostChange, create_change(), Event::Reserve(20), create_change()];
+        assert_eq!(compute(&events, Some(21)), [[10, 11], [11, 12], [11, 12], [21, 21]]);
     }
 }

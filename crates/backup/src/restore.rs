@@ -61,6 +61,8 @@ pub struct RestoreReport {
     pub damaged_versions: Vec<VersionReference>,
     /// The versions of undone purges whose contents the backup never had. They have none either.
     pub uncopied_versions: Vec<VersionReference>,
+    /// The intact branches that were left out, because the lost records make their sources uncertain.
+    pub dropped_branches: Vec<String>,
 }
 
 /// The sent part of a depot log: as it is restored, and as the backup has it.
@@ -367,7 +369,9 @@ impl Backup {
             !(has_lost_system_records && options.keeps_tokens),
             "the backup has lost a record that may be a revocation or a denial; omit --keep-tokens"
         );
-        let backup = &if is_whole { self.clone() } else { self.salvage_records()? };
+        let (backup, dropped_branches) =
+            if is_whole { (self.clone(), Vec::new()) } else { self.salvage_records()? };
+        let backup = &backup;
         if !is_whole {
             snapshot.position = backup.catalog.get_position();
             snapshot.log_lengths = backup.list_log_lengths()?;
@@ -475,6 +479,7 @@ impl Backup {
             has_lost_system_records,
             damaged_versions,
             uncopied_versions,
+            dropped_branches,
         })
     }
 }

@@ -112,8 +112,9 @@ impl Backup {
     }
 
     /// Returns a backup with the contents of this one, whose catalog has every intact record of the last
-    /// complete run that descends from no damaged change, and every purge.
-    pub(crate) fn salvage_records(&self) -> Result<Arc<Self>> {
+    /// complete run that descends from no damaged change, and every purge. Also returns the destinations
+    /// of the intact branches that it omits, because their sources are uncertain.
+    pub(crate) fn salvage_records(&self) -> Result<(Arc<Self>, Vec<String>)> {
         let manifest = read_manifest(&self.path)?;
         // Without a checksum, the manifest may be what is damaged.
         let stored = manifest.snapshot.filter(|_| manifest.checksum.is_some());
@@ -124,22 +125,30 @@ impl Backup {
             let disk = Arc::new(SystemDisk::open_backup(directory.path())?);
             let catalog = Catalog::open(disk, CatalogOptions::default(), rand::random())?;
             let remainder = self.copy_intact_records(&catalog, stored.as_ref(), &system_ids)?;
+            let mut dropped_branches = Vec::new();
             if let Some(stored) = &stored {
                 let reservations = self.plan_reservations(stored)?;
-                restore_later_branches(&self.catalog, &catalog, remainder, stored, reservations)?;
+                dropped_branches = restore_later_branches(
+                    &self.catalog,
+                    &catalog,
+                    remainder,
+                    stored,
+                    reservations,
+                )?;
             }
-            anyhow::Ok((catalog, directory))
+            anyhow::Ok((catalog, directory, dropped_branches))
         };
-        let (catalog, directory) = build().with_context(|| {
+        let (catalog, directory, dropped_branches) = build().with_context(|| {
             let parent = std::env::temp_dir();
             format!("cannot copy the intact records of the backup to directory={parent:?}")
         })?;
-        Ok(Arc::new(Self {
+        let backup = Self {
             path: self.path.clone(),
             disk: self.disk.clone(),
             catalog,
             contents: self.contents.clone(),
             _catalog_directory: Some(directory),
-        }))
+        };
+        Ok((Arc::new(backup), dropped_branches))
     }
 }

@@ -250,6 +250,9 @@ async fn restore_backup(
         if report.has_lost_records {
             *text += "Damaged records and their descendants are missing. Their numbers and the later ones of their depots now give an error.\n";
         }
+        for branch in &report.dropped_branches {
+            *text += &format!("Dropped branch={branch:?} and the edits of its inherited files, because the damage makes its source uncertain.\n");
+        }
         if report.has_lost_system_records {
             *text += "Purges, access rules, policies or tags are missing, so everyone but admins is denied everything. Repeat them, run `access add-branch` for each branch of copies, and then remove the last rule of `deltastore access list`.\n";
         }
