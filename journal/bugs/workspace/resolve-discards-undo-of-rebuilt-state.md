@@ -4,4 +4,5 @@
 - **Symptom.** The advised `save PATH` conflicts, and the advised `resolve` exits 0 and restores the undone line.
 - **Cause.** The parent of the save is the old version that the file equals, so the merge sees no edit on that side.
 - **Fix.** `resolve` refuses a text merge if one side has a copy of the merge base whose parent is that base, and names `--take` and `--force`. Nothing shows which later versions the user undid, so saving it on the head could drop an unseen edit.
+- **Exception.** A lost version that was saved again after a restore has the same shape, and its own rule. The first fix refused its merge too, which `test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again` showed.
 - **Test.** The scenario `branches/resolve_discards_saved_undo_of_rebuilt_workspace`.

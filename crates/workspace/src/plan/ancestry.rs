@@ -129,6 +129,8 @@ impl Ancestry {
     pub fn has_saved_undo(&self, sides: &[VersionId]) -> bool {
         let is_undo = |version: &Version, base: &Version| {
             version.parents == [base.id]
+                // The merge of a lost version has its own rule, `may_have_lost_base`.
+                && !is_lost_edit(version)
                 && version.copied_from.as_ref().is_some_and(|source| source.id == base.id)
                 && version.path.as_str() == base.path.as_str()
                 && FileValue::from_version(version) == FileValue::from_version(base)
