@@ -11,7 +11,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use deltastore_client::{Error, FileStat, Result, VersionReference, ignore_error};
+use deltastore_client::{Error, Result, VersionReference, ignore_error};
 use deltastore_model::{ErrorCode, VersionId, fold_path};
 use deltastore_scheduler::Phase;
 use futures::future::OptionFuture;
@@ -30,7 +30,7 @@ use crate::state::file::{Base, FileMode, Source};
 use crate::state::pending::PendingEntry;
 use crate::state::replacements::Replacement;
 use crate::state::{Update, setting};
-use crate::working_copy::LocalFile;
+use crate::working_copy::{Entry, Kind, LocalFile};
 use crate::workspace::Workspace;
 use crate::workspace_cache::has_content;
 
@@ -262,17 +262,25 @@ async fn find_loaded_version(
         damaged_paths: Vec::new(),
     };
     let result = files.find_loaded_version().await;
-    check_unchanged(&workspace.files.get_path(&local.location), &local.stat)?;
+    check_unchanged(workspace, local)?;
     Ok(result?.map(|index| loaded[index].clone()))
 }
 
-/// Fails unless `path` still has the metadata `hashed_stat`. The comparison opens the file again, whereas
-/// the commit may send a delta that was encoded while it was hashed.
-fn check_unchanged(path: &Path, hashed_stat: &FileStat) -> Result<()> {
-    let stat = FileStat::from_path(path).map_err(|error| Error::from_io(path, error))?;
-    stat.has_no_write_since(hashed_stat)
-        .then_some(())
-        .ok_or_else(|| Error::FileChanged { path: path.into() })
+/// Fails unless `local` still has the metadata with which it was hashed. The comparison opens the file again,
+/// whereas the commit may send a delta that was encoded while it was hashed.
+fn check_unchanged(workspace: &Workspace, local: &LocalFile) -> Result<()> {
+    let (directory, name) = local.location.rsplit_once('/').unwrap_or(("", &local.location));
+    let entry = Entry {
+        name: name.into(),
+        kind: Kind::File,
+        is_link: false,
+        has_change_time: true,
+        handle: None,
+    };
+    match workspace.files.read_stat(directory, &entry)? {
+        Some(stat) if stat.has_no_write_since(&local.stat) => Ok(()),
+        _ => Err(Error::FileChanged { path: workspace.files.get_path(&local.location) }),
+    }
 }
 
 /// Returns the merge that a command wrote to `path`, and the sides of its conflict markers. An edit may start
