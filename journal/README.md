@@ -19,11 +19,14 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Cached heads](decisions/cached-heads.md)
 - [The catalog's records and keys](decisions/catalog-layout.md)
 - [Converting only the streams that changed](decisions/changed-streams.md)
+- [Less work in the check for stale edits](decisions/cheaper-stale-check.md)
 - [CI as a graph of jobs](decisions/ci.md)
 - [Client failover: probe the node, not the request](decisions/client-failover.md)
 - [Slow links, interruptions, proxies and load balancers](decisions/client-networks.md)
 - [Large files through the CLI](decisions/client-transfers.md)
 - [Closing a time without growing the log](decisions/closed-times.md)
+- [Two runtime threads for a workspace command](decisions/command-threads.md)
+- [A mount's listings without maps and copies](decisions/compact-listings.md)
 - [Unpacking compressed formats before delta encoding](decisions/compressed-formats.md)
 - [A compute pool that orders steps by deadline](decisions/compute-pool.md)
 - [Finding missing content without comparing content sets](decisions/content-anti-entropy.md)
@@ -37,6 +40,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The depot log](decisions/depot-log.md)
 - [Composing and inverting stored deltas](decisions/derived-deltas.md)
 - [When a disk fault has ended](decisions/disk-fault-end.md)
+- [A sync connects to its recent owners during its poll](decisions/early-connections.md)
+- [Staging an edit during its check](decisions/early-staging.md)
 - [When an emptied replica counts](decisions/emptied-replicas.md)
 - [Erased sites, forgotten epochs and diverged logs](decisions/erased-sites.md)
 - [Failover: wait for a silent node once](decisions/failover.md)
@@ -46,6 +51,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Saving every valid file, in bounded memory](decisions/fragmented-deltas.md)
 - [Filters for arrays of pixels, samples and vertices](decisions/frame-filters.md)
 - [Reads beside full replicas, and files with many heads](decisions/full-replicas.md)
+- [One call to each owner for a batch of short files](decisions/gathered-reads.md)
 - [Letting git check out what an import saves](decisions/git-import.md)
 - [Saves beside a slow node](decisions/hedged-saves.md)
 - [The HTTP server](decisions/http-server.md)
@@ -53,6 +59,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A save while its holder hangs](decisions/hung-holder.md)
 - [Which purges an import obeys](decisions/import-purges.md)
 - [Marking incomplete changes](decisions/incomplete-changes.md)
+- [Transferring a late owner's job](decisions/job-transfer.md)
 - [Staging large changes](decisions/large-changes.md)
 - [The line diff](decisions/line-diff.md)
 - [Refusing a save over a lock](decisions/locked-saves.md)
@@ -71,6 +78,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Parity inside a site](decisions/parity.md)
 - [Rights as a graph of paths](decisions/path-filters.md)
 - [The number that a sync reports](decisions/poll-number.md)
+- [Siblings are prefetched only while programs read them](decisions/prefetch-credit.md)
 - [A caching proxy that shares what equal rights may read](decisions/proxy.md)
 - [What an unattended purge selects](decisions/purge-selection.md)
 - [Purge](decisions/purge.md)
@@ -79,6 +87,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Rebalancing: measured overrides on top of hashing](decisions/rebalancing.md)
 - [Recompression beside saves](decisions/recompression.md)
 - [One revision of the record format](decisions/record-format-3.md)
+- [A long push reaches the third site through the second](decisions/relayed-pushes.md)
 - [The order of repair, and lost contents](decisions/repair-order-and-loss.md)
 - [Retaining superseded encodings](decisions/retained-encodings.md)
 - [A returning node](decisions/returning-node.md)
@@ -90,6 +99,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Shelves](decisions/shelves.md)
 - [Deterministic simulation](decisions/simulation.md)
 - [Rebuilding an erased site](decisions/site-rebuild.md)
+- [A slow node's share moves for a while](decisions/slow-node-share.md)
+- [A busy depot beside a slow replica](decisions/slow-replicas.md)
 - [The fixed cost of a small save and sync](decisions/small-commands.md)
 - [Batches of small files](decisions/small-file-batches.md)
 - [Rebuilding small contents](decisions/small-rebuild.md)
@@ -134,6 +145,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Figures of commit 748b64b](measurements/figures-of-748b64b.md)
 - [Checks and cost of the first fixes after 0.4.0](measurements/first-fixes-after-0.4.0.md)
 - [Five million files and fifty branches](measurements/five-million-files.md)
+- [The main job on separate machines, after 0.4.0](measurements/full-size-beside-slow-machines.md)
 - [The target at full size, for 0.4.0](measurements/full-size-of-0.4.0.md)
 - [The independent check of 0.4.0](measurements/independent-check-of-0.4.0.md)
 - [Independent check of branches, one rebuild, access rules and mounts](measurements/independent-check-of-branches-and-one-rebuild.md)
@@ -174,10 +186,12 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A lock on a denied path blocked the release of all others](bugs/access/denied-lock-blocks-releases.md)
 - [A restricted save put a file in place of a denied directory](bugs/access/file-above-denied-path.md)
 - [A token that had filled the disks could not be revoked](bugs/access/full-disks-refuse-revocation.md)
+- [A later branch into a source denies paths in the source's older branches](bugs/access/later-branch-denies-in-older-branch.md)
 - [A lost or rejoined site accepted revoked tokens and served purged content](bugs/access/lost-site-ignores-revocation.md)
 - [Many tokens or revocations made `token revoke --user` and `site mark-lost` fail for good](bugs/access/many-records-stop-revocation-and-mark-lost.md)
 - [After new keys, a node refused its own data directory](bugs/access/new-keys-refuse-own-directory.md)
 - [A path that matches nothing was accepted](bugs/access/path-that-matches-nothing.md)
+- [A policy refused a copied branch too late](bugs/access/policy-refuses-copied-branch-late.md)
 - [A poll confirmed the id of a hidden change](bugs/access/poll-finds-hidden-change.md)
 - [A refused branch kept its mapping of denials](bugs/access/refused-branch-keeps-mapping.md)
 - [A revocation did not name a node that was removed while cut off](bugs/access/removed-node-accepts-revoked-token.md)
@@ -210,12 +224,15 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A backup without two sites was reported as complete](bugs/backup/backup-without-two-sites.md)
 - [A scrub forgot damage beyond 100,000 contents](bugs/backup/damage-beyond-limit.md)
 - [One damaged record of a backup undid a purge, every later denial, or a tag's ownership](bugs/backup/damaged-record-undoes-purge-or-denial.md)
+- [A damaged restore dropped every later branch of the depot, with the saves in it](bugs/backup/damaged-restore-drops-later-branches.md)
 - [After a damaged restore, a number named another tree](bugs/backup/damaged-restore-shifts-numbers.md)
+- [A damaged restore took the versions of an interrupted run, without their contents](bugs/backup/damaged-restore-uses-interrupted-run.md)
 - [`changes --follow` skipped the changes after a restore](bugs/backup/follower-skips-changes-after-restore.md)
 - [`backup get` could not read a shelved version](bugs/backup/get-of-shelved-version.md)
 - [A failed `backup create` made the restore omit an intact tag](bugs/backup/interrupted-run-drops-tag.md)
 - [A restore missed a purge of its machine, or applied one of another cluster](bugs/backup/local-purge-has-wrong-scope.md)
 - [One lost content stopped every backup](bugs/backup/lost-content-stops-backup.md)
+- [After a damaged restore, `merge` omits intact changes, and the merge back reverts them (open)](bugs/backup/merge-after-damaged-restore-omits-intact-changes.md)
 - [A restore reported success after another had replaced it](bugs/backup/replaced-restore-reports-success.md)
 - [`backup restore` failed with "is not in this restore"](bugs/backup/restore-acknowledges-unsynced-mark.md)
 - [A restore that continued from another copy left a version without content](bugs/backup/restore-continues-from-other-copy.md)
@@ -225,6 +242,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A restore returns content that was purged after the backup](bugs/backup/restore-returns-purged-content.md)
 - [A restore keeps the token of a fast clock, or revokes its own](bugs/backup/restore-revokes-by-clock.md)
 - [A site that missed a restore stopped the restored cluster](bugs/backup/returning-site-stops-restored-cluster.md)
+- [With two damaged records, a restore started an intact branch from an older tree](bugs/backup/twice-damaged-restore-gives-branch-older-source.md)
+- [`backup verify` ignored `system-records.v1`, and `verify` the contents of deleted shelves](bugs/backup/verify-skips-second-copy-and-deleted-shelves.md)
 - [A backup failed on a volume without directory `fsync`](bugs/backup/volume-without-directory-sync.md)
 
 ### blender
@@ -236,6 +255,9 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 ### branches
 
 - [A lagging site listed an ancestry without its branch](bugs/branches/ancestry-at-lagging-site.md)
+- [A file that had left a merged subdirectory gave a false conflict](bugs/branches/move-out-of-merged-subdirectory.md)
+- [A merge into the branch of a tag restored a deleted file](bugs/branches/tag-omits-own-deletion.md)
+- [A merge into a tag's branch omits a file that was added again](bugs/branches/tag-takes-later-deletion.md)
 
 ### clients
 
@@ -249,6 +271,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Messages of `log`, `diff` and `branch create` misled](bugs/clients/misleading-history-output.md)
 - [A mount differed from a clone](bugs/clients/mount-differs-from-clone.md)
 - [`NO_PROXY=*.store.test` bypassed nothing](bugs/clients/no-proxy-wildcard.md)
+- [Concurrent first reads of large files gave EIO on a slow disk](bugs/clients/parallel-large-reads-give-eio.md)
+- [A proxy's page kept the old time of a repeated save](bugs/clients/proxy-page-keeps-old-stamp.md)
 - [The command line misread proxy variables](bugs/clients/proxy-variables.md)
 - [`put` used idempotency keys wrongly](bugs/clients/put-keys.md)
 - [A put repeated after an upgrade made a second head](bugs/clients/put-repeated-after-upgrade.md)
@@ -270,6 +294,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A cached tree page kept an outdated time, site or `forced` mark](bugs/depot-log/cached-page-keeps-stamp.md)
 - [A list of changes omitted an acknowledged save without saying so](bugs/depot-log/changes-omit-save-between-quorums.md)
 - [One cut-off node fails the locks of a healthy site](bugs/depot-log/cut-off-node-fails-locks.md)
+- [A slow leader that is cut from its site duels with its successor](bugs/depot-log/cut-off-slow-leader-duels.md)
 - [A forced unlock of one's own lock did not wait for its save](bugs/depot-log/forced-unlock-omits-save.md)
 - [A grant's number lacked the save that had released the lock](bugs/depot-log/grant-omits-releasing-save.md)
 - [Half of a branch counted as complete](bugs/depot-log/incomplete-mark-ends-early.md)
@@ -313,6 +338,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 - [The start of an imported branch exceeded the size of a change](bugs/git-import/branch-point-exceeds-change.md)
 - [A refused import made a side branch the main chain](bugs/git-import/failed-import-alters-main-chain.md)
+- [A commit with a future time gives all later ones the import's time (open)](bugs/git-import/future-commit-replaces-later-times.md)
 - [An import after `git pull` dropped files](bugs/git-import/import-after-pull.md)
 - [An import mishandled paths that differ only in case](bugs/git-import/import-case-collisions.md)
 - [A repeated import forgot an empty branch point](bugs/git-import/import-empty-branch-point.md)
@@ -335,6 +361,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [One tag name that is not UTF-8 failed a whole import](bugs/git-import/import-tag-name-encoding.md)
 - [An import truncated text without a report](bugs/git-import/import-truncates-silently.md)
 - [An import accepted a damaged git object](bugs/git-import/import-unverified-object.md)
+- [`merge` refuses imported branches (open)](bugs/git-import/imported-branch-cannot-be-merged.md)
 - [Overlapping imports stored a new branch twice](bugs/git-import/overlapping-imports-duplicate-branch.md)
 - [A purge stopped an import for good](bugs/git-import/purge-stops-import.md)
 - [A text that quotes an LFS pointer was reported as one](bugs/git-import/quoted-lfs-pointer.md)
@@ -383,6 +410,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A pending erasure blocked the handoff that would free its space](bugs/purge/erasure-blocks-handoff.md)
 - [A temporary file whose removal had failed kept purged bytes](bugs/purge/failed-removal-keeps-part-file.md)
 - [A site confirmed a purge that it had not stored](bugs/purge/overlapping-purge-confirmed.md)
+- [A purge by the 0.3.1 client left shelved versions](bugs/purge/previous-client-leaves-shelved-version.md)
 - [After a purge, `save` refused equal bytes at a new path](bugs/purge/purge-blocks-next-save.md)
 - [Any purge could fail an unrelated large upload](bugs/purge/purge-fails-upload.md)
 - [A node kept a purged file that it had published for another node's save](bugs/purge/purge-keeps-relayed-upload.md)
@@ -399,16 +427,20 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 ### replication
 
 - [An emptied replica beside a lost site hid saves, and gave locks, numbers and epochs twice](bugs/replication/emptied-replica-in-covering-set.md)
+- [`LAG` fell to 0 while the same content stayed missing](bugs/replication/lag-restarts-from-zero.md)
 - [One lagging replica failed listings beside a healthy quorum](bugs/replication/lagging-replica-denied-quorum.md)
 - [A poll reported a number that its feed lacked](bugs/replication/poll-number-of-later-page.md)
+- [Beside a slow owner, a rename sent its files whole over the WAN](bugs/replication/rename-beside-slow-node-sends-files-over-wan.md)
 - [A replica that resumed in a busy depot never caught up](bugs/replication/resumed-replica-never-catches-up.md)
 - [The retry of a large change got the directives of a refused attempt](bugs/replication/retry-inherited-staged-directives.md)
 
 ### requests
 
+- [A node finished the downloads that their clients had abandoned](bugs/requests/abandoned-reads-continue.md)
 - [Two limits differed from the manual](bugs/requests/batch-and-upload-limits.md)
 - [A node answered calls that were meant for another](bugs/requests/call-answered-by-other-node.md)
 - [`POST /v1/changes` ignores an unknown parameter](bugs/requests/change-ignores-unknown-parameter.md)
+- [`show 0` answered `unavailable` after 16 s](bugs/requests/change-zero-is-unavailable.md)
 - [A delayed save sealed half of a later upload](bugs/requests/delayed-save-of-upload.md)
 - [A resumed upload was saved with a part of its bytes](bugs/requests/duplicate-upload.md)
 - [Values at the ends of two ranges were refused](bugs/requests/extreme-values-refused.md)
@@ -453,6 +485,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A node whose data directory blocked only reads stayed ready](bugs/storage/blocked-reads-of-data-directory.md)
 - [Computed encodings took more disk than `content_cache_bytes`](bugs/storage/cached-encodings-on-disk.md)
 - [A reset connection destroyed a resumable upload](bugs/storage/cancelled-append.md)
+- [The copy of a cancelled request stayed at a node that did not own it](bugs/storage/cancelled-insert-is-never-handed-off.md)
 - [A node that started with under 8 MiB free stayed unready](bugs/storage/catch-up-below-reserve.md)
 - [A compaction removed a damaged record without a repair](bugs/storage/compaction-hides-damage.md)
 - [A cut-off site with three full replicas failed reads](bugs/storage/cut-off-full-site.md)
@@ -464,7 +497,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A save of a duplicate needed a holder of the original](bugs/storage/duplicate-needs-original.md)
 - [A volume without a free inode was not reported as full](bugs/storage/exhausted-inodes.md)
 - [After a failed recovery, a purge erased unrelated files](bugs/storage/failed-recovery-leaves-stale-index.md)
-- [A node whose `fsync` keeps failing refuses its intact contents](bugs/storage/failing-fsync-stops-reads.md)
+- [A node whose `fsync` kept failing refused its intact contents](bugs/storage/failing-fsync-stops-reads.md)
 - [A file that held another valid encoding was served and never repaired](bugs/storage/file-with-another-encoding.md)
 - [A full node fetched what it lacked again and again](bugs/storage/full-node-refetches.md)
 - [A full node could not be relieved](bugs/storage/full-node-stays-full.md)
@@ -473,12 +506,13 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Two full replicas failed the list of locks](bugs/storage/full-replicas-fail-lock-list.md)
 - [Two full replicas failed a list with a later lock](bugs/storage/full-replicas-lack-grant.md)
 - [A full third site failed saves that a fallback holder could take](bugs/storage/full-third-site-fails-saves.md)
+- [After a restart, parity could report a handed-off content as covered too early](bugs/storage/handed-off-content-is-covered-early.md)
 - [A handoff stored 12 times the bytes, or repeated twice a second](bugs/storage/handoff-multiplies-bytes-or-repeats.md)
 - [A head went back at two full replicas](bugs/storage/head-goes-back-at-full-replicas.md)
 - [A hung content disk held the throttle of repair](bugs/storage/hung-disk-holds-repair-throttle.md)
 - [A hung content disk blocked saves on healthy disks](bugs/storage/hung-disk-holds-thread-pool.md)
 - [A hung content disk blocked the status, and then the node](bugs/storage/hung-open-blocks-status.md)
-- [A flush of the catalog's index can take all the space that a handoff has freed](bugs/storage/index-flush-takes-freed-space.md)
+- [A flush of the catalog's index could take all the space that a handoff had freed](bugs/storage/index-flush-takes-freed-space.md)
 - [A failed save's content kept a node pending for five minutes](bugs/storage/late-failing-fetch-misses-review.md)
 - [Three kinds of lost contents were not reported](bugs/storage/loss-is-not-reported.md)
 - [A power loss destroyed large files that had just moved into subdirectories](bugs/storage/moved-attachment-loses-its-name.md)
@@ -526,6 +560,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 - [An abandoned merge still dropped the other head](bugs/workspace/abandoned-merge-dropped-head.md)
 - [A save after an adopted merge had no parent](bugs/workspace/adopted-merge-drops-parent.md)
+- [`blame` credited merged lines to the merge](bugs/workspace/blame-credits-merger.md)
+- [`blame` credits the merge after a rename in a copied branch](bugs/workspace/blame-misses-rename-in-copied-branch.md)
 - [A change of case hid a directory](bugs/workspace/case-rename-hides-directory.md)
 - [A change of case saved old content over an edit](bugs/workspace/case-rename-saved-old-content.md)
 - [`cherry-pick` also applied a merged change](bugs/workspace/cherry-pick-applied-merged-change.md)
@@ -564,6 +600,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A cluster's first edit of a copy needed the system depot at two sites](bugs/workspace/first-edit-of-copy.md)
 - [`save --force` could be numbered before what it had synced](bugs/workspace/forced-save-precedes-synced-change.md)
 - [`sync --exact --force` failed on an ignored directory](bugs/workspace/forced-sync-fails-on-ignored-directory.md)
+- [Frame boundaries hid a stale edit of a Zstandard file](bugs/workspace/frame-boundaries-hide-stale-edit.md)
 - [A full disk turned the check for stale edits off](bugs/workspace/full-disk-disables-stale-check.md)
 - [A hard-linked copy shared the state of its workspace](bugs/workspace/hard-linked-state.md)
 - [A hint put a new file over a renamed one](bugs/workspace/hint-moves-new-file.md)
@@ -592,6 +629,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A client in a container missed a mapped edit on overlayfs](bugs/workspace/mapped-edit-on-overlayfs.md)
 - [Two resolutions of one overlap made the whole file overlap](bugs/workspace/markers-after-equal-resolutions.md)
 - [The check of a merge result had gaps](bugs/workspace/merge-check-gaps.md)
+- [A conflict of a merge did not follow `mv`](bugs/workspace/merge-conflict-stays-at-old-path.md)
 - [A merge brought back an undone edit](bugs/workspace/merge-dropped-undo.md)
 - [A merge dropped a cherry-picked reversal](bugs/workspace/merge-drops-picked-reversal.md)
 - [A merge put an edit into another record, and took quadratic time](bugs/workspace/merge-edits-another-record.md)
@@ -606,14 +644,17 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A change of mode saved a binary file's old content](bugs/workspace/mode-change-saved-old-content.md)
 - [A moved merge lost its ancestors](bugs/workspace/moved-merge-loses-ancestors.md)
 - [A new file took the history of a vacated path](bugs/workspace/new-file-inherits-vacated-path.md)
+- [Workspaces chose different heads of a pattern file](bugs/workspace/newest-pattern-file-by-time.md)
 - [`sync --change` dropped an unsaved reversal](bugs/workspace/numbered-sync-drops-reversal.md)
 - [A numbered tree used the latest ignore file above its prefix](bugs/workspace/numbered-sync-inherits-latest-patterns.md)
 - [`sync --change` turned an unsaved rename into a copy](bugs/workspace/numbered-sync-splits-rename.md)
 - [The hints after a rename deleted a colleague's kept edit](bugs/workspace/outdated-hint-deletes-kept-edit.md)
 - [A copy between `Packages/` and `Assets/` kept its GUID](bugs/workspace/package-copy-keeps-guid.md)
+- [Two insertions of equal length hide a stale edit of a large file](bugs/workspace/part-boundaries-hide-stale-edit.md)
 - [An exact sync of a part deleted files that its tree ignores](bugs/workspace/partial-exact-sync-uses-latest-patterns.md)
 - [`diff -p` showed equal lines for changed bytes](bugs/workspace/patch-hides-changed-bytes.md)
 - [A conflict of paths kept the merge tool from its overlaps](bugs/workspace/path-conflict-hides-overlaps.md)
+- [A pattern before empty CR lines matches nothing](bugs/workspace/pattern-before-blank-cr-lines.md)
 - [`undo` and `cherry-pick` changed an outdated file](bugs/workspace/pick-changes-outdated-file.md)
 - [`cherry-pick` needed the right to read a tag behind its source](bugs/workspace/pick-needs-right-to-read-tag.md)
 - [The pick of a rename did nothing after a move to a denied path](bugs/workspace/pick-of-file-moved-to-denied-path.md)
@@ -622,6 +663,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A picked replacement deleted the file](bugs/workspace/picked-replacement-deletes-file.md)
 - [`cherry-pick`, `undo` and `restore` matched files by path](bugs/workspace/picks-matched-files-by-path.md)
 - [A pinned lockable file was changed without a lock](bugs/workspace/pinned-file-changed-without-lock.md)
+- [The check of a prefix missed a stale edit of a gzip file](bugs/workspace/prefix-check-misses-stale-edit.md)
 - [A listing omits a directory whose folded name is not in NFC](bugs/workspace/prefix-folded-twice.md)
 - [A purged head kept its fix from being merged](bugs/workspace/purged-head-blocks-merge.md)
 - [The correction after two concurrent merges removed a change, or was applied twice](bugs/workspace/race-correction-is-wrong.md)
@@ -635,10 +677,12 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A hint named the wrong new path](bugs/workspace/rename-wrong-successor.md)
 - [Several reorderings made reads slow](bugs/workspace/reordering-chain.md)
 - [A repeated `mv` split a directory](bugs/workspace/repeated-mv-nests-directory.md)
+- [A `resolve` of concurrent renames, repeated after exit status 4, stored its deletion twice](bugs/workspace/repeated-resolve-of-renames-stores-two-versions.md)
 - [A repeated `undo` of a replacement reported a false conflict](bugs/workspace/repeated-undo-of-replacement.md)
 - [A write to a replaced file below a mount point was lost](bugs/workspace/replaced-file-below-mount-point.md)
 - [`resolve` trusted a lagging site](bugs/workspace/resolve-at-lagging-site.md)
 - [`resolve` took every absent file for a deletion](bugs/workspace/resolve-deleted-absent-file.md)
+- [`resolve` discards a saved undo after a rebuild of the state](bugs/workspace/resolve-discards-undo-of-rebuilt-state.md)
 - [`resolve` dropped the parent of an edit that only a deletion succeeded](bugs/workspace/resolve-drops-parent-behind-deletion.md)
 - [`cherry-pick` and `undo` took a `resolve --into` for a replacement](bugs/workspace/resolve-into-picked-as-replacement.md)
 - [`resolve --into` left a colleague's content in the user's working file](bugs/workspace/resolve-into-replaces-own-edit.md)
@@ -649,34 +693,44 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`restore` rolled back only the synced files](bugs/workspace/restore-of-outdated-files.md)
 - [A tag named another tree after a restore with damage](bugs/workspace/restore-tag-tree.md)
 - [`restore` gave a file the content of another](bugs/workspace/restore-takes-unrelated-content.md)
+- [`resolve` of a reused path decided the conflict of another file](bugs/workspace/reused-path-names-moved-conflict.md)
 - [A reused path was taken for the renamed file](bugs/workspace/reused-path-taken-for-file.md)
 - [`revert` deleted an edited copy that was never saved](bugs/workspace/revert-deletes-edited-copy.md)
 - [`revert` succeeded after a failed directory read](bugs/workspace/revert-ignores-failed-directory-read.md)
+- [A file that was rewritten during its check had its stale edit saved](bugs/workspace/rewrite-during-stale-check.md)
 - [`rm` deleted the only copy of a lost version](bugs/workspace/rm-deletes-lost-version.md)
 - [`save` adopted the older heads of a lagging site](bugs/workspace/save-adopts-heads-of-lagging-site.md)
 - [A saved file could be incomplete after a power cut](bugs/workspace/save-does-not-flush.md)
 - [An edit of a version without content could not be saved](bugs/workspace/save-needs-absent-base.md)
 - [A save was numbered before an early synced change](bugs/workspace/save-omits-early-predecessors.md)
 - [After a restore, `save` omitted the lost work](bugs/workspace/save-omits-lost-work.md)
+- [`save` skips an edited unshelved file that a pattern ignores](bugs/workspace/save-skips-edited-unshelved-file.md)
 - [`save` stored a partial download](bugs/workspace/save-stores-partial-download.md)
 - [Save took a new file for an old version](bugs/workspace/save-takes-new-file-for-old-version.md)
+- [A save of 16 locked files took 8 round trips in place of 4](bugs/workspace/save-waits-for-lock-listings.md)
 - [On tmpfs, the command after a save hashed the saved files again](bugs/workspace/saved-file-hashed-again-on-tmpfs.md)
 - [Three ways in which a shelf omitted something with status 0](bugs/workspace/shelf-omits-files.md)
 - [`unshelve` lost new files and directories](bugs/workspace/shelved-additions-are-untracked.md)
 - [A reverted restore ended the check for stale edits](bugs/workspace/stale-check-after-revert.md)
 - [A saved rename ended the check for stale edits](bugs/workspace/stale-check-after-saved-rename.md)
 - [After a switch back, the check for stale edits lacked the other branch's version](bugs/workspace/stale-check-after-switch-back.md)
+- [On tmpfs, the save after a checked one hashed the same files again](bugs/workspace/stale-check-causes-rehash.md)
 - [The stale check failed on Windows when it downloaded a version twice](bugs/workspace/stale-check-downloads-over-open-file.md)
 - [The check for stale edits ended although no editor had written](bugs/workspace/stale-check-ends-without-edit.md)
 - [The check for stale edits evicted a version that it was about to read](bugs/workspace/stale-check-evicts-its-input.md)
 - [The check for stale edits guessed a parent, and ended too early](bugs/workspace/stale-check-guessed-parent.md)
+- [After several syncs, `save` needed five times a file's size on disk](bugs/workspace/stale-check-needs-five-copies.md)
 - [The check for stale edits did not run](bugs/workspace/stale-check-not-run.md)
 - [The check for stale edits missed a repeated line](bugs/workspace/stale-check-repeated-lines.md)
 - [A stale edit passed after the user's own deletion was reversed](bugs/workspace/stale-edit-after-reversed-deletion.md)
 - [A stale edit passed after one save of `undo` and `mv`](bugs/workspace/stale-edit-after-saved-undo-and-move.md)
 - [A stale edit passed after a saved rename and a second, unsaved one](bugs/workspace/stale-edit-after-second-rename.md)
 - [The check for stale edits misses some](bugs/workspace/stale-edit-missed.md)
+- [`status` beside a `sync` lists new directories as added](bugs/workspace/status-beside-sync-lists-directories.md)
+- [`status` beside a `sync` showed false edits](bugs/workspace/status-beside-sync.md)
+- [A save after `switch` was numbered before an earlier one](bugs/workspace/switch-drops-predecessors.md)
 - [`switch` dropped a change of case, and an interrupted one was stuck](bugs/workspace/switch-misjudges-unsaved-work.md)
+- [`sync` advised a `revert` that did nothing](bugs/workspace/sync-advises-revert-of-new-file.md)
 - [`sync` deleted the last copy of a content](bugs/workspace/sync-deletes-last-copy.md)
 - [`sync` deleted a new file that equalled an old version](bugs/workspace/sync-deletes-new-equal-file.md)
 - [`sync` on FUSE refused an unedited file](bugs/workspace/sync-on-fuse-false-change.md)

@@ -52,7 +52,7 @@ An owner that has announced its slowness gets no such call. A suspected owner en
 - The saves' wait beside a farm cannot be measured on one busy machine, where the mounts take the nodes' cores.
 - Parity and recompression of a newly saved tree run for minutes. In one run they used twice the CPU time of the 20 mounts' reads.
 
-## A seed that fails
+## Two seeds that fail
 
-Seed 20175 reports a wrong chunk of a batch. A byte of that content's file had been flipped two seconds earlier, and a node serves stored encodings unchecked, as it did before: the client checks the hash, and then asks for the rebuilt content.
+Of 3,000 seeds, 20175 and 30598 report a wrong chunk of a batch. Bytes of that node's content files had been flipped within two seconds, and a node serves stored encodings unchecked, as it did before: the client checks the hash, and then asks for the rebuilt content.
 The simulation's `read_batch` lacks that second step, so it is stricter than the protocol. It is not changed yet, because its replacement must be as strict, and reviewed.
