@@ -97,4 +97,4 @@ Beside the slow node, the p99 was 31 for saves and 60 for the farm. The tail of 
 3. **Without a fault, no phase leads any more.** The slowest saves have 3 times the typical time, spread over seven phases. Of the slowest syncs, half is the client's CPU time and a third its connections.
 4. A client that repeats a late `save_change` at other nodes makes each holder rebuild the content again; see [job transfer](../decisions/job-transfer.md).
 
-Each change's own gain was measured only on one busy machine, mostly with development builds; see its decision. Not measured at full size: twice the load, and a stalled disk as an injected fault.
+[One machine](standard-load.md#after-the-work-on-slow-nodes) shows the gain beside a stalled disk. Each change's own gain was measured only on one busy machine, mostly with development builds; see its decision. Not measured at full size: twice the load, and a stalled disk as an injected fault.

@@ -209,3 +209,24 @@ Not measured: `c15ca6bf` from idle to idle, the default duration, repeated runs 
 
 - `large-tree`: the first save took 105 s, and sent 0.77 of the stored bytes (goal 0.7). A branch at depth 10 is listed in 7.8 s. A rename of 100,000 files took 11.3 s; an earlier run had 0.80 s for the slowest lock beside it.
 - `mount`: a cold walk lists 70,000 to 86,000 files a second, and a large file is read cold at 578 to 614 MB/s. **A scattered small file takes 2.3 to 3.1 ms cold**, ten times as long as one in turn.
+
+## After the work on slow nodes
+
+`3313876b` and `4838204f` alternately, 0.4.0 first, on an idle machine of 32 cores, with seeds 1 to 3 and the newer generator. The runs lasted 35 s without a fault, 30 s with one, and 22 s at twice the load, without idle waits. No command failed.
+**The recording is lighter than those above**: it has the output of `generate-assets`, of seed 11, with one compressed file, in place of the 13 real-size files. So only the pairs compare. The host delayed the virtual CPUs for 5 to 15 s in each set of four runs.
+Cells are the p50, p90 and p99 of wait / limit, with each run's p99. There are 395 to 563 saves and as many syncs, and about 1,000 of each replayed kind.
+
+| | code | `save` | `sync` | replayed saves | first versions read by the farm | nodes' CPU ms/MB |
+|---|---|---|---|---|---|---|
+| no fault | 0.4.0 | 0.79, 1.00, **1.44** (1.4; 1.1; 1.5) | 0.39, 0.66, **1.20** (1.5; 1.0; 0.8) | 0.97 | 1.02 | 8.2; 10.0; 9.0 |
+| | new | 0.78, 0.99, **1.20** (1.1; 1.2; 1.5) | 0.40, 0.57, **0.87** (0.8; 0.9; 0.9) | 0.90 | 0.87 | 8.1; 8.9; 9.4 |
+| `slow` | 0.4.0 | 0.79, 1.00, **1.30** (1.2; 1.3; 1.6) | 0.39, 0.58, **0.90** | 1.07 | 0.72 | 8.2; 10.5; 9.3 |
+| | new | 0.78, 1.00, **1.20** (1.2; 1.1; 1.2) | 0.40, 0.54, **0.82** | 0.96 | 0.90 | 9.4; 11.2; 10.7 |
+| `stall` | 0.4.0 | 0.80, 1.04, **7.28** (7.5; 5.8; 7.3) | 0.38, 0.56, **0.94** | 8.43 | 0.98 (17.2; 0.6; 1.0) | 7.9; 11.4; 10.2 |
+| | new | 0.77, 0.97, **1.16** (1.1; 1.1; 1.2) | 0.39, 0.56, **0.83** | 0.97 | 1.23 (1.0; 1.3; 1.1) | 8.2; 10.9; 11.3 |
+| twice the load | 0.4.0 | 0.82, 1.10, **2.10** (3.1; 1.4; 1.7) | 0.47, 1.20, **2.83** (3.3; 1.4; 1.9) | 1.11 | 2.49 | 7.8; 7.7; 8.2 |
+| | new | 0.78, 1.00, **1.39** (1.4; 1.2; 1.3) | 0.45, 0.86, **1.68** (1.8; 1.0; 1.7) | 1.04 | 1.80 | 7.2; 7.6; 8.1 |
+
+- **Only the stalled disk shows a gain beyond the ranges**, of six to eight times for saves. The saves at twice the load are better in each pair.
+- Beside the slow node, the CPU time for each MB rose by 7 to 15%, and by 12% on average, against a limit of a tenth. It did not rise without a fault.
+- With this recording, twice the load does not saturate the nodes. So a uniform overload still has no fair comparison, and neither have the 13 real-size files.
