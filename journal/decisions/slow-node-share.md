@@ -16,7 +16,7 @@ A node decides for itself that it is slow, and announces a period to all others.
 | What moves? | Saves, deliveries, pushes, signatures, preloads and reads: the first two holders swap. Batches become single requests. `Deltastore-Slow` tells clients. | The owner stays second, so it still serves what nobody else can. |
 | A fallback holder without the base? | It copies the missing stored links from the owner, as a returning owner does in the other direction. | The owner only copies bytes, and nothing crosses the WAN. |
 | The way back? | The period is 2 s. Late operations or a failed probe renew it, the probe for a minute at most. A relapse within 4 s doubles it, up to 16 s. | A node without work is never late. |
-| Handoff and repair? | The acting holder defers its handoffs. The owner repairs on one thread. Parity and spare copies ignore slowness. | See the first wrong guess. |
+| Handoff and repair? | The acting holder defers a handoff for 15 s ([at first without a bound](../bugs/storage/slow-owner-defers-handoff.md)). The owner repairs on one thread. Parity and spare copies ignore slowness. | See the first wrong guess. |
 
 ## Measured
 
@@ -68,5 +68,5 @@ During the preload, which saturates the cores, all nine were slow.
 - Requests that have reached the node before its announcement wait for it. So does the first request of a new process, which knows no slow node.
 - The handoff rebuilds every link of a promoted chain at the owner, as invariant 1 demands, also after a false alarm.
 - A process that is stopped most of the time, and has all its cores in between, passes the probe. Only its late operations reveal it.
-- A node that stays slow keeps its fallback holders from handing off for as long as it has late requests. A node whose own rebuild makes its requests late rebuilds on one thread meanwhile.
+- A node whose own rebuild makes its requests late rebuilds on one thread meanwhile.
 - The simulation has no threads, so only real runs cover the probe.

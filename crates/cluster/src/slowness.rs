@@ -20,7 +20,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(25);
 /// A node probes its cores if a sample is this late.
 const TIMER_DELAY_MAX: Duration = Duration::from_millis(40);
 /// A slow node also probes them this long before its period ends, unless it has had no lateness for
-/// `PROBED_DURATION_MAX`. Its fallback holders make no handoff meanwhile.
+/// `PROBED_DURATION_MAX`.
 const PROBE_LEAD: Duration = Duration::from_millis(500);
 const PROBED_DURATION_MAX: Duration = Duration::from_secs(60);
 /// A node without requests may not notice that it is still slow. So the period doubles whenever the node

@@ -25,6 +25,8 @@ use crate::worker::{Worker, WorkerState};
 const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// Keeps a content at the fallback holder while the save that brought it is likely in progress.
 const QUIET_DELAY: Duration = Duration::from_secs(1);
+/// The same while this node acts for a slow owner. Most stalls end sooner, but slowness need not end.
+const ACTING_QUIET_DELAY: Duration = Duration::from_secs(15);
 /// The pause of a slot whose owner is full doubles from `ROUND_INTERVAL` up to this.
 const FULL_DELAY_MAX: Duration = Duration::from_secs(30);
 const SLOT_CONCURRENCY: usize = 4;
@@ -159,7 +161,9 @@ impl Handoff {
         let slots = self.foreign_slots.list_slots();
         let hand_off = |(slot, insert_time): (u16, Instant)| async move {
             let full_delay = self.full_delays.lock().get(&slot).copied();
-            if insert_time.elapsed() < QUIET_DELAY
+            let holders = view.get_holders(view.get_site(), StorageKey::create_slot_start(slot));
+            let quiet_delay = if holders[0].is_self { ACTING_QUIET_DELAY } else { QUIET_DELAY };
+            if insert_time.elapsed() < quiet_delay
                 || full_delay.is_some_and(|(time, delay)| time.elapsed() < delay)
             {
                 return;
@@ -219,9 +223,7 @@ impl Handoff {
         if owner.is_self {
             return Ok(());
         }
-        // The next saves of the key will come to this node too.
-        let is_acting = view.get_holders(view.get_site(), key)[0].is_self;
-        if owner.get_health() != Health::Healthy || is_acting {
+        if owner.get_health() != Health::Healthy {
             return Err(Failure::Absent);
         }
         let set = self.store.get_set();

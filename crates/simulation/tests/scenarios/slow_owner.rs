@@ -26,7 +26,11 @@ async fn save_file(world: &World) -> EditedFile {
 /// Delays the jobs of `machines`, which are catalog replicas, and has each sync a commit. So they are
 /// slow for `STALL_DURATION`, even if later jobs are not delayed.
 pub async fn stall_machines(world: &World, machines: &[Arc<Machine>]) {
-    machines.iter().for_each(|machine| machine.set_job_delay(STALL_DURATION));
+    stall_machines_for(world, machines, STALL_DURATION).await;
+}
+
+async fn stall_machines_for(world: &World, machines: &[Arc<Machine>], duration: Duration) {
+    machines.iter().for_each(|machine| machine.set_job_delay(duration));
     let path = FilePath::parse("depot/deleted").unwrap();
     let entry = IntentEntry { path, parents: Vec::new(), content: None, copied_from: None };
     retry_save(world, "b1", &world.create_intent(vec![entry])).await;
@@ -98,7 +102,7 @@ fn fallback_holder_without_a_spare_copy_takes_the_links_of_the_slow_owner() {
 }
 
 #[test]
-fn owner_gets_its_contents_and_its_saves_back_only_after_its_slowness() {
+fn owner_gets_its_contents_after_a_delay_and_its_saves_after_its_slowness() {
     check_scenario(&[3, 1, 1], async |world| {
         let mut file = save_file(world).await;
         let holders = list_holders(world, "a");
@@ -109,7 +113,21 @@ fn owner_gets_its_contents_and_its_saves_back_only_after_its_slowness() {
         let has_contents = || holders[1].get_status().unwrap().content_bytes > 0;
         assert!(has_contents());
         world.wait_until_clear(|| has_contents().then(|| "the handoff is pending".into())).await;
+        tokio::time::sleep(STALL_DURATION / 2).await;
         assert!(count_owner_requests(world, SAVE_KINDS, file.save_delta(world, false)).await > 0);
+    });
+}
+
+#[test]
+fn owner_that_stays_slow_gets_the_contents_of_a_key_without_new_saves() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let mut file = save_file(world).await;
+        let holders = list_holders(world, "a");
+        stall_machines_for(world, &holders[..1], 2 * STALL_DURATION).await;
+        end_job_delays(world);
+        file.save_delta(world, false).await;
+        assert!(count_owner_requests(world, &[ACCEPT_HANDOFF], sleep_ms(20_000)).await > 0);
+        assert_eq!(count_owner_requests(world, SAVE_KINDS, file.save_delta(world, false)).await, 0);
     });
 }
 
