@@ -31,8 +31,9 @@ async def open_dev(*options: str, sites: int = 2, nodes: int = 1) -> AsyncIterat
                 await cluster.start_processes()
                 yield cluster
             finally:
-                cluster.stop_processes()
+                # Stopping the nodes logs failures of its own.
                 print(cluster.read_log_tail())
+                cluster.stop_processes()
 
 
 async def run_cli(

@@ -16,6 +16,8 @@ from cluster import REQUEST_TIMEOUT_S, gather_results, wait_until
 from operations import MIB, open_dev, run_cli
 
 VERSION_COUNT = 4
+# Concurrent saves share the cores, whereas the client's timeout is the same for any number of them.
+SAVE_CONCURRENCY = 4
 
 
 def create_disks(parent, names):
@@ -64,7 +66,13 @@ async def save_history(client, path, size):
 
 
 async def save_histories(client, depot, sizes):
-    saves = (save_history(client, f"{depot}/{index}", size) for index, size in enumerate(sizes))
+    semaphore = asyncio.Semaphore(SAVE_CONCURRENCY)
+
+    async def save_in_turn(index, size):
+        async with semaphore:
+            return await save_history(client, f"{depot}/{index}", size)
+
+    saves = (save_in_turn(index, size) for index, size in enumerate(sizes))
     return [version for history in await gather_results(saves) for version in history]
 
 
