@@ -786,3 +786,85 @@ def test_shelf_is_listed_compared_and_downloaded(page, client, url, depot, tmp_p
     # The previous view, which has two status lines, stays until the next one has loaded.
     expect(page.locator("main")).to_have_attribute("data-view", "shelves")
     expect(page.get_by_role("status")).to_have_text("No shelves.")
+
+
+def test_comparison_shows_the_changed_part_of_a_long_line(page, client, token, depot):
+    lines = ["\U0001f480" * 3000 + f"value={value}" + "x" * 5000 for value in (17, 42)]
+    old = client.save_file(f"{depot}/scene", lines[0].encode(), parents=[])
+    client.save_file(old.path, lines[1].encode(), parents=[old])
+    sign_in(page, token)
+    open_view(page, view="change", prefix=f"{depot}/", change=2)
+    expect(page.locator("main")).to_have_attribute("data-view", "change")
+    compare_row(page, "scene")
+    patterns = [re.compile(f"^(\U0001f480)+value={value}x+$") for value in (17, 42)]
+    expect(page.locator("del, ins")).to_have_text(patterns)
+    assert len(page.locator("ins").text_content()) <= 2000
+    page.get_by_role("button", name="more characters").last.click()
+    expect(page.locator("ins")).to_have_text(lines[1])
+
+
+def test_view_is_marked_until_the_other_sites_have_confirmed_it(page, token):
+    page.route("**/v1/lag?", lambda route: None)
+    sign_in(page, token)
+    # The text is read as soon as the view shows, because a timeout marks it later in any case.
+    script = "() => document.getElementById('age').textContent"
+    assert re.search("unconfirmed|may be outdated", page.wait_for_function(script).json_value())
+
+
+def test_inherited_file_is_unchanged_and_needs_no_list_of_its_branch(page, client, depot):
+    client.save_file(f"{depot}/main/enemy", b"health\n", parents=[])
+    client.create_branch(f"{depot}/main/", f"{depot}/release/")
+    grant = {"user": depot, "read": [f"{depot}/release/"]}
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    sign_in(page, client._send_json("POST", "/v1/tokens", grant)["token"])
+    open_view(page, view="history", path=f"{depot}/release/enemy")
+    expect(page.get_by_text(f"copied from {depot}/main/enemy")).to_be_visible()
+    compare_row(page, "copied from")
+    expect(page.get_by_text("The content is unchanged.")).to_be_visible()
+    assert [url for url in urls if "/v1/changes/" in url] == []
+
+
+def test_focus_outlasts_a_comparison_and_a_periodic_refresh(page, client, token, depot):
+    version = client.save_file(f"{depot}/level", b"1\n", parents=[])
+    client.lock_files(version.path, workspace="desk")
+    sign_in(page, token)
+    open_view(page, view="history", path=version.path)
+    button = page.get_by_role("button", name="Compare")
+    button.press("Enter")
+    expect(page.locator("ins")).to_have_text("1")
+    expect(button).to_be_focused()
+    open_view(page, view="locks", prefix=f"{depot}/")
+    expect(page.locator("main")).to_have_attribute("data-view", "locks")
+    link = page.get_by_role("link", name="level")
+    link.focus()
+    client.lock_files(f"{depot}/another", workspace="desk")
+    expect(page.get_by_role("link", name="another")).to_be_visible()
+    expect(link).to_be_focused()
+
+
+def test_reason_of_an_outdated_view_fits_a_phone(page, token):
+    page.route("**/v1/lag?", lambda route: route.fulfill(status=403, json={"error": "forbidden"}))
+    page.set_viewport_size({"width": 320, "height": 800})
+    sign_in(page, token)
+    expect(page.locator("#age")).to_contain_text("status right")
+    assert page.locator("#age").evaluate("(age) => age.getBoundingClientRect().right <= 320")
+
+
+def test_download_of_a_purged_shelved_file_names_its_path(
+    page, client, url, token, depot, tmp_path, monkeypatch
+):
+    variables = {"DELTASTORE_URL": url, "DELTASTORE_TOKEN": token}
+    client.save_file(f"{depot}/poster", b"public", parents=[])
+    run_cli("clone", depot, tmp_path / "workspace", **variables)
+    monkeypatch.chdir(tmp_path / "workspace")
+    Path("poster").write_bytes(b"secret")
+    name = run_cli("shelve", "-m", "Draft", **variables)["shelf"]
+    sign_in(page, token)
+    open_view(page, view="shelf", name=name)
+    button = page.get_by_role("button", name="Download")
+    expect(button).to_be_visible()
+    digest = run_cli("purge", f"{depot}/poster", **variables)["digest"]
+    run_cli("purge", f"{depot}/poster", "--digest", digest, "--yes", **variables)
+    button.click()
+    expect(page.get_by_role("alert")).to_contain_text(f"{depot}/poster")

@@ -52,14 +52,16 @@ export function createForm(fields, buttonLabel, submitValues) {
   return createElement("form", { onsubmit }, fields, createElement("button", {}, buttonLabel));
 }
 
-/** Returns a button that is disabled while `action` runs, and shows its error in place of an earlier one. */
+/** Returns a button that ignores clicks while `action` runs, and shows its error in place of an earlier one. */
 export function createButton(label, action) {
   const button = createElement("button", { type: "button" }, label);
   button.onclick = async () => {
-    button.disabled = true;
+    if (button.ariaDisabled) return;
+    // A button that is `disabled` loses the focus.
+    button.ariaDisabled = "true";
     showError(null);
     await action().catch(showError);
-    button.disabled = false;
+    button.ariaDisabled = null;
   };
   return button;
 }

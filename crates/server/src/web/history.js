@@ -5,7 +5,7 @@ import {
   createBadge, createButton, createElement, createForcedBadge, createLink, createMessage, createPathLinks, createRow, createSize, createTable,
   createText, createTime, createUserName, foldPath, getDepotPrefix, getStoredPath, hasConflict, hasContent,
 } from "./common.js";
-import { createComparisonButton, loadBase } from "./comparison.js";
+import { createComparisonButton, isInherited, loadBase } from "./comparison.js";
 import { loadHeads } from "./files.js";
 import { drawGraphRow } from "./graph.js";
 import { attachLocks, createLockBadge } from "./locks.js";
@@ -20,7 +20,9 @@ const HEADINGS = ["", "Change", "Version", "Message", "Author", "Site", "Time", 
 /** With a ticket the browser needs no header, and so streams the content to disk itself. An unreadable content gets none. */
 async function downloadVersion(version) {
   const [path, id] = [getStoredPath(version), version.id];
-  const { ticket } = await requestJson("tickets", path, { version: id });
+  const { ticket } = await requestJson("tickets", path, { version: id }).catch((error) => {
+    throw error.code === "purged" ? new Error(`The content of ${version.path} has been purged.`) : error;
+  });
   const href = buildUrl("files", path, { version: id, ticket });
   createElement("a", { href, download: version.path.split("/").pop() }).click();
 }
@@ -112,7 +114,9 @@ function createChangeDetails() {
       if (renamed) origin.append("renamed to ", ...createPathLinks(renamed.path));
     };
     const describeFailure = (error) => origin.append(Object.assign(createBadge("may be a rename"), { title: error.message }));
-    if (version.path.includes("/")) loadFiles(getKey(version)).then(describeRename, describeFailure);
+    // A branch renames nothing, and its change may have millions of files.
+    const loadRenames = async () => ((await isInherited(version)) ? { renames: new Map() } : loadFiles(getKey(version)));
+    if (version.path.includes("/")) loadRenames().then(describeRename, describeFailure);
     return origin;
   };
   return { createNumber, createOrigin };

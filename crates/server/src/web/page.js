@@ -24,11 +24,11 @@ const TIME_FORMAT = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
 const [main, age] = [document.querySelector("main"), document.getElementById("age")];
 /** What each history entry restores: its scroll position, row counts and previews, but no data. */
 const states = new Map();
-let [shownState, loadTime, stalenessCause] = [null, null, null];
+let [shownState, loadTime, stalenessCause, isCheckPending] = [null, null, null, false];
 
 function showAge() {
   const isOld = loadTime !== null && (stalenessCause !== null || Date.now() - loadTime > VIEW_AGE_MAX_MS);
-  const warning = isOld ? `, may be outdated${stalenessCause === null ? "" : `: ${stalenessCause}`}` : "";
+  const warning = isOld ? `, may be outdated${stalenessCause === null ? "" : `: ${stalenessCause}`}` : isCheckPending ? ", unconfirmed" : "";
   age.classList.toggle("badge", isOld);
   age.textContent = loadTime === null ? "" : `As of ${TIME_FORMAT.format(loadTime)}${warning}`;
 }
@@ -36,7 +36,7 @@ function showAge() {
 /** Updates `stalenessCause`. A cut-off site still answers reads, so the view does not wait for this. */
 async function checkSites(signal) {
   const showCause = (cause) => {
-    if (!signal.aborted) stalenessCause = cause;
+    if (!signal.aborted) [stalenessCause, isCheckPending] = [cause, false];
     showAge();
   };
   const unknownCause = "the other sites have not answered";
@@ -46,11 +46,16 @@ async function checkSites(signal) {
   clearTimeout(timer);
 }
 
+const listControls = () => [...main.querySelectorAll("a, button, input")];
+
 function showContent(content, error, time) {
+  const focused = document.activeElement;
+  const focusIndex = listControls().filter((control) => control.isEqualNode(focused)).indexOf(focused);
   showError(error);
   for (const button of document.querySelectorAll("nav button")) button.hidden = getToken() === null;
   [main.ariaBusy, main.inert, loadTime] = ["false", false, time];
   main.replaceChildren(...content.filter((element) => element !== null));
+  listControls().filter((control) => control.isEqualNode(focused))[focusIndex]?.focus({ preventScroll: true });
   main.querySelectorAll("button.automatic").forEach((button) => button.click());
   showAge();
 }
@@ -78,8 +83,9 @@ async function renderPage({ isPeriodic = false } = {}) {
   const [state, name] = [states.get(history.state), route.get("view")];
   [main.ariaBusy, main.inert] = ["true", !isPeriodic];
   document.body.classList.toggle("periodic", isPeriodic);
-  if (name === "cluster") stalenessCause = null;
-  else checkSites(signal);
+  isCheckPending = name !== "cluster";
+  if (isCheckPending) checkSites(signal);
+  else stalenessCause = null;
   let [content, error] = [null, null];
   try {
     content = await (VIEWS.get(name) ?? renderFiles)({ route, state, reload: renderPage });
