@@ -52,7 +52,11 @@ An owner that has announced its slowness gets no such call. A suspected owner en
 - The saves' wait beside a farm cannot be measured on one busy machine, where the mounts take the nodes' cores.
 - Parity and recompression of a newly saved tree run for minutes. In one run they used twice the CPU time of the 20 mounts' reads.
 
-## Two seeds that fail
+## Two seeds whose checker was wrong
 
-Of 3,000 seeds, 20175 and 30598 report a wrong chunk of a batch. Bytes of that node's content files had been flipped within two seconds, and a node serves stored encodings unchecked, as it did before: the client checks the hash, and then asks for the rebuilt content.
-The simulation's `read_batch` lacks that second step, so it is stricter than the protocol. It is not changed yet, because its replacement must be as strict, and reviewed.
+Seeds 20175 and 30598 reported a wrong chunk of a batch, seconds after a byte of that content's file had been flipped. An owner sends its stored encodings unchecked, as the guarantees say of `/v1/read`:
+the client checks them, and then asks for the rebuilt content. The simulation's `read_batch` lacked that second step.
+
+It now takes it, but only for a chunk whose own checksums fail, in a request that began before the end of a disk fault which flipped bytes. The second reply must be the content.
+A chunk that decodes to other bytes, or a damaged one at any other time, is a violation as before. Every other chunk must now pass its checksums too.
+Tests: `damaged_chunk_of_a_batch_is_followed_by_the_intact_content` and `checker_reports_a_damaged_chunk_outside_a_corruption`.

@@ -79,6 +79,12 @@ impl World {
         tracing::info!("a disk fault {}", if count.is_multiple_of(2) { "begins" } else { "ends" });
     }
 
+    /// Records that the current disk fault flips bytes of contents.
+    pub fn record_corruption(&self) {
+        let end_count = self.disk_fault_count.load(Ordering::Relaxed) + 1;
+        self.corruption_end_count.store(end_count, Ordering::Relaxed);
+    }
+
     /// Waits until the nodes report that the disk fault of `site` has ended.
     pub async fn wait_until_repaired(&self, site: &str) {
         self.wait_until_clear(|| {
@@ -115,6 +121,7 @@ impl World {
     }
 
     async fn corrupt_disks(&self, site: &str) {
+        self.record_corruption();
         let mut machines = self.list_site_machines(site);
         if draw_bool(0.7) {
             machines = vec![draw_item(&machines)];
@@ -152,6 +159,7 @@ impl World {
         }
         if let Some((name, offset)) = try_draw_item(&candidates) {
             tracing::info!("{} has a flipped byte in {name} at {offset}", machine.name);
+            self.record_corruption();
             disk.flip_byte(&name, offset);
         }
         let ids = self.history.lock().list_acknowledged_ids();

@@ -145,6 +145,8 @@ pub struct World {
     pub(crate) history: Mutex<History>,
     /// Increases when a disk fault begins and when it ends, so it is odd during one.
     pub(crate) disk_fault_count: AtomicU64,
+    /// The value of `disk_fault_count` at the end of the last fault that has flipped a byte.
+    pub(crate) corruption_end_count: AtomicU64,
     pub(crate) operator: Mutex<OperatorState>,
     /// Of opening copies of all disks at an acknowledgement, which is slow.
     pub(crate) inspection_probability: f64,
@@ -181,6 +183,7 @@ impl World {
             links: Mutex::default(),
             history: Mutex::default(),
             disk_fault_count: AtomicU64::new(0),
+            corruption_end_count: AtomicU64::new(0),
             operator: Mutex::default(),
             inspection_probability: draw_item(&[0.05, 0.05, 0.2, 1.0]),
             machines: Mutex::default(),

@@ -108,3 +108,30 @@ fn batch_never_includes_a_purged_content_that_is_still_stored_or_cached() {
         }
     });
 }
+
+/// Reads a content with a flipped byte in a batch from its owner, after `prepare`.
+fn read_damaged_content(prepare: fn(&World)) {
+    let configure = |settings: &mut Settings| settings.scrub_interval_s = 3600;
+    check_configured_scenario(&[1, 1], configure, async |world| {
+        let (owner, content) = (world.get_machine("a1"), draw_bytes(500));
+        let version = retry_save(world, "a1", &create_intent(world, None, content.clone())).await;
+        world.wait_until_settled().await;
+        world.mark_disk_fault();
+        prepare(world);
+        flip_content_byte(&owner, &content).await;
+        read_all(world, &[version]).await;
+        world.wait_until_repaired("a").await;
+        world.mark_disk_fault();
+    });
+}
+
+#[test]
+fn damaged_chunk_of_a_batch_is_followed_by_the_intact_content() {
+    read_damaged_content(World::record_corruption);
+}
+
+#[test]
+#[should_panic(expected = "returned a wrong chunk")]
+fn checker_reports_a_damaged_chunk_outside_a_corruption() {
+    read_damaged_content(|_| {});
+}
