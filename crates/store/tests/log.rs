@@ -416,6 +416,16 @@ fn unreadable_tail_or_device_is_an_error_and_discards_nothing() {
     assert_eq!((actual.len(), damage_count), (records.len() + 1, 0));
 }
 
+/// So many unreadable pages count as a failed device, which may return with all of its records.
+#[test]
+#[should_panic(expected = "the log does not open")]
+fn log_with_over_256_kib_unreadable_keeps_its_other_records() {
+    let (disk, records) = create_long_segment(600);
+    disk.set_unreadable_range(FIRST_SEGMENT, PAGE_BYTES..70 * PAGE_BYTES);
+    let log = Log::open(disk.mount(), "test", SEGMENT_BYTES, 0).expect("the log does not open");
+    assert_eq!(log.read_record(records[599].0.address).unwrap().payload, records[599].1);
+}
+
 #[test]
 fn abandoned_unreadable_tail_keeps_the_records_before_the_checkpoint() {
     let (disk, records) = create_long_segment(100);

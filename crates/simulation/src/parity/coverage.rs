@@ -119,6 +119,20 @@ impl World {
         }
     }
 
+    /// Returns whether the synced files of `site` give each of its contents after the loss of any one node.
+    pub fn survives_any_node_loss(&self, site: &str) -> bool {
+        let machines = self.list_site_machines(site);
+        let stores = Vec::from_iter(machines.iter().map(|machine| machine.open_durable_contents()));
+        let names = machines.iter().map(|machine| &machine.name);
+        let contents = &names.zip(stores.iter().map(Vec::as_slice)).collect();
+        let parity =
+            machines.iter().map(|machine| (machine.name.clone(), machine.open_durable_parity()));
+        let copy = SiteCopy { contents, parity: parity.collect() };
+        contents.iter().all(|(node, stores)| {
+            stores.iter().flat_map(list_content_ids).all(|id| copy.survives_node_loss(node, id))
+        })
+    }
+
     fn check_site_coverage(&self, site: &str, state: &mut SiteCheck, fault_time: Instant) {
         let machines = self.list_site_machines(site);
         let statuses = machines.iter().map(|machine| machine.get_status());

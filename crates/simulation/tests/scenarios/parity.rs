@@ -322,6 +322,51 @@ fn reported_lag_stays_under_a_minute_while_purges_follow_each_other() {
     });
 }
 
+/// Saves a new file every half second for two minutes, and checks the lag of site a after each.
+/// `check_coverage` decodes what that lag calls covered.
+async fn check_lag_during_saves(world: &World, first_index: usize) {
+    let save = async {
+        for index in first_index..first_index + 240 {
+            save_content(world, index, None, &draw_bytes(300)).await;
+            sleep_ms(500).await;
+            for machine in world.list_site_machines("a") {
+                let lag_ms = machine.get_status().unwrap().parity_lag_ms.unwrap();
+                assert!(lag_ms < MINUTE_MS, "parity lags: node={}, lag_ms={lag_ms}", machine.name);
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        () = world.check_coverage() => {}
+        () = save => {}
+    }
+}
+
+#[test]
+fn parity_follows_continuous_saves_within_a_minute_also_after_an_erased_node() {
+    check_scenario(&[3, 1], async |world| {
+        check_lag_during_saves(world, 0).await;
+        let erase = async {
+            rebuild_without_wan(world, &world.get_machine("a1")).await;
+            sleep_ms(MINUTE_MS).await;
+        };
+        tokio::join!(biased; erase, check_lag_during_saves(world, 1000));
+    });
+}
+
+/// Each job of an update waits for a core, and a dozen of them run in series.
+#[test]
+#[should_panic(expected = "parity lags")]
+fn parity_follows_saves_within_a_minute_without_idle_cores() {
+    check_scenario(&[3, 1, 1], async |world| {
+        for machine in world.list_site_machines("a") {
+            machine.set_job_delay(std::time::Duration::from_secs(3));
+        }
+        check_lag_during_saves(world, 0).await;
+        crate::slow_owner::end_job_delays(world);
+    });
+}
+
 /// Returns a bound of the stored bytes of the `versions` that `machine` owns.
 fn sum_sizes(versions: &[Version], machine: &Machine, world: &World) -> u64 {
     let owned = versions

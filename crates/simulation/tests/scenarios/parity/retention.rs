@@ -234,3 +234,52 @@ fn status_shows_the_gap_of_a_purge_until_the_other_members_are_covered_again() {
         assert_eq!(count_gaps(), 0);
     });
 }
+
+/// Runs `change` while no stripe gains a piece, and checks that site a still has all of its parity.
+fn check_parity_outlasts(change: impl AsyncFn(&World, &[Version])) {
+    check_covered_scenario(&[4, 1], async |world| {
+        let versions = save_random_files(world).await;
+        world.wait_until_covered().await;
+        assert!(world.survives_any_node_loss("a"), "the set-up is not covered");
+        let _block = world.block_messages(|message| message.request_kind == DESCRIBE_ENCODINGS);
+        change(world, &versions).await;
+        sleep_ms(MINUTE_MS / 2).await;
+        assert!(world.survives_any_node_loss("a"), "a content has lost its parity");
+    });
+}
+
+#[test]
+fn parity_outlasts_an_added_node() {
+    check_parity_outlasts(async |world, _| world.add_node("a").await);
+}
+
+#[test]
+#[should_panic(expected = "a content has lost its parity")]
+fn parity_outlasts_a_purge() {
+    check_parity_outlasts(async |world, versions| {
+        world.purge_version(&world.get_machine("b1"), &versions[0]).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "a content has lost its parity")]
+fn parity_outlasts_a_drained_node() {
+    check_parity_outlasts(async |world, _| world.drain_node("a1").await);
+}
+
+#[test]
+#[should_panic(expected = "a content has lost its parity")]
+fn parity_outlasts_a_rebalance() {
+    check_parity_outlasts(async |world, _| world.rebalance_site(&"a".into()).await);
+}
+
+#[test]
+#[should_panic(expected = "a content has lost its parity")]
+fn parity_outlasts_a_nearly_full_disk() {
+    check_parity_outlasts(async |world, _| {
+        let disk = &world.get_machine("a1").disk;
+        disk.set_capacity(Some(disk.get_used_bytes()));
+        sleep_ms(MINUTE_MS / 2).await;
+        disk.set_capacity(None);
+    });
+}
