@@ -39,6 +39,8 @@ pub trait Disk: Send + Sync + 'static {
     fn abandons_unreadable_tail(&self) -> bool {
         false
     }
+    /// Lets the directory be opened again before this value is dropped. No write may follow.
+    fn release_lock(&self) {}
 }
 
 /// An open file. A crash may drop or tear any write that no successful `sync` followed.

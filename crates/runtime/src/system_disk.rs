@@ -272,6 +272,11 @@ impl Disk for SystemDisk {
         fs4::available_space(&self.path)
     }
 
+    fn release_lock(&self) {
+        // After an error, the lock ends with its handle.
+        let _ = self.lock.unlock();
+    }
+
     #[cfg(unix)]
     fn get_new_file_bytes(&self) -> io::Result<u64> {
         self.check_identity()?;

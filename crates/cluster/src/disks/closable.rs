@@ -33,7 +33,8 @@ impl ClosableDisk {
         call: impl FnOnce(&dyn Disk) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         if self.is_data_disk() {
-            return self.watchdog.check_open().and_then(|()| call(&*self.disk));
+            let _lock = self.watchdog.begin_call()?;
+            return call(&*self.disk);
         }
         let disk = self.disk.clone();
         self.watchdog.run_call(move || call(&*disk))
@@ -166,13 +167,32 @@ impl DiskFile for ClosableFile {
 
 #[cfg(test)]
 mod tests {
-    use deltastore_runtime::MemoryDisk;
+    use deltastore_runtime::{MemoryDisk, SystemDisk};
 
+    use super::super::watchdog::DirectoryLock;
     use super::*;
 
     #[test]
+    fn closed_directory_is_unlocked_by_its_last_call_while_a_file_is_open() {
+        let root = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(SystemDisk::open(root.path()).unwrap());
+        let lock = Arc::new(DirectoryLock(disk.clone()));
+        let watchdog = Arc::new(Watchdog::new(Some(60), Some(lock)));
+        let directory = ClosableDisk::new(disk, MemoryDisk::new(0).mount(), watchdog.clone());
+        let (file, path) = (directory.open_file("file").unwrap(), root.path().to_owned());
+        let close_and_open = move |_: &dyn Disk| {
+            watchdog.close_disk();
+            SystemDisk::open(path).map(drop)
+        };
+        let error = directory.run_call(close_and_open).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ResourceBusy);
+        SystemDisk::open(root.path()).unwrap();
+        assert!(file.write_all_at(&[1], 0).is_err());
+    }
+
+    #[test]
     fn hung_read_releases_its_pool_thread() {
-        let (disk, watchdog) = (MemoryDisk::new(0), Arc::new(Watchdog::new(Some(60))));
+        let (disk, watchdog) = (MemoryDisk::new(0), Arc::new(Watchdog::new(Some(60), None)));
         let directory = ClosableDisk::new(disk.mount(), disk.mount(), watchdog.clone());
         let file = directory.open_file("file").unwrap();
         file.write_all_at(&[1], 0).unwrap();

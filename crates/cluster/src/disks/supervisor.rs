@@ -18,7 +18,7 @@ use super::label::{Label, remove_other_indexes};
 use super::parity::DiskParity;
 use super::registry::{ContentDisks, Phase};
 use super::volume::SharedVolume;
-use super::watchdog::{Watchdog, create_timeout_error};
+use super::watchdog::{DirectoryLock, Watchdog, create_timeout_error};
 use crate::executor::Executor;
 use crate::history::{History, OTHER_HISTORY_ERROR_KIND};
 use crate::settings::Settings;
@@ -61,6 +61,7 @@ struct Volume {
 impl Volume {
     /// Fails if the volume was unmounted, erased or replaced, or its device does not answer.
     fn probe_disk(&self, writes: bool) -> io::Result<()> {
+        let _lock = self.watchdog.begin_call()?;
         let label = self.disk.open_existing_file(&self.label.get_file_name())?;
         if writes {
             // The label is empty. A frozen file system blocks this, but not the sync of a clean file.
@@ -115,7 +116,7 @@ impl DiskSupervisor {
                 Ok(volume) => break volume,
                 Err(error) => error,
             };
-            // A directory that has left service stays locked until its last file is closed.
+            // A directory that has left service stays locked until its last call has ended.
             let is_locked = error.kind() == io::ErrorKind::ResourceBusy;
             match std::mem::replace(&mut was_locked, is_locked) && is_locked {
                 true => self.disks.set_phase(name, Phase::Failed(error.to_string())),
@@ -161,7 +162,9 @@ impl DiskSupervisor {
             let previous = label.read_previous(&*disk, &*data_disk)?;
             history.check_disk_purges(&*disk, false)?;
             label.disk_id = previous.as_ref().unwrap_or(&label).disk_id;
-            Ok((Arc::new(Volume::new(disk, label, Watchdog::new(timeout_s).into())), previous))
+            let lock = Arc::new(DirectoryLock(disk.get_raw_disk().clone()));
+            let watchdog = Watchdog::new(timeout_s, Some(lock));
+            Ok((Arc::new(Volume::new(disk, label, watchdog.into())), previous))
         };
         let (volume, previous) = self.run_disk_job(identify).await?;
         self.disks

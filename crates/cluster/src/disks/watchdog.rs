@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak, mpsc};
 use std::time::{Duration, Instant};
 
+use deltastore_runtime::Disk;
 use derive_new::new;
 use parking_lot::Mutex;
 
@@ -62,11 +63,23 @@ pub(super) fn create_timeout_error(timeout_s: u64) -> io::Error {
     io::Error::new(io::ErrorKind::TimedOut, message)
 }
 
+/// Unlocks a directory when it is dropped, even if a stalled transfer still has one of its files.
+pub(crate) struct DirectoryLock(pub Arc<dyn Disk>);
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        self.0.release_lock();
+    }
+}
+
 /// The default value is that of a disk whose calls run on the caller's thread.
 #[derive(Default, new)]
 pub(crate) struct Watchdog {
     /// `None` if there are no helper threads.
     timeout_s: Option<u64>,
+    /// `None` once the disk is closed. Each call in progress has a clone.
+    #[new(into)]
+    lock: Mutex<Option<Arc<DirectoryLock>>>,
     #[new(default)]
     is_closed: AtomicBool,
     #[new(default)]
@@ -86,6 +99,14 @@ impl Watchdog {
     /// of its successor.
     pub fn close_disk(&self) {
         self.is_closed.store(true, Ordering::SeqCst);
+        // The release may block, so it follows that of the mutex.
+        let _directory_lock = self.lock.lock().take();
+    }
+
+    /// Fails if the disk is closed. Otherwise no successor opens it until the result is dropped.
+    pub(super) fn begin_call(&self) -> io::Result<Option<Arc<DirectoryLock>>> {
+        let lock = self.lock.lock().clone();
+        self.check_open().map(|()| lock)
     }
 
     pub fn check_open(&self) -> io::Result<()> {
@@ -144,9 +165,12 @@ impl Watchdog {
         &self,
         call: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        self.check_open()?;
+        let lock = self.begin_call()?;
         let Some(timeout_s) = self.timeout_s else { return call() };
-        let (helper, receiver) = start_call(call)?;
+        let (helper, receiver) = start_call(move || {
+            let _lock = lock;
+            call()
+        })?;
         let result = match receiver.recv_timeout(STALL_TIMEOUT) {
             Ok(result) => result,
             Err(_) => self.wait_while_stalled(&receiver, timeout_s)?,
