@@ -211,6 +211,23 @@ impl Site {
         self.next_replicas.is_none() && self.replicas.iter().zip(self.plan_replicas()).all(is_equal)
     }
 
+    pub fn is_in_transition(&self) -> bool {
+        matches!(self.state, SiteState::Joining | SiteState::Leaving)
+            || self.next_replicas.is_some()
+    }
+
+    /// Returns the partitions with under three replicas that are to move to the node `name`. Every
+    /// quorum may need that node once a move has begun, so it copies them before, as a *learner*.
+    pub fn list_learned_partitions(&self, name: &str) -> Vec<Partition> {
+        let has_node =
+            |set: &[u16]| set.iter().any(|&index| *self.nodes[usize::from(index)].name == *name);
+        let pairs = (0..).zip(self.replicas.iter().zip(self.plan_replicas()));
+        let learned = pairs.filter(|(_, (current, planned))| {
+            current.len() < REPLICA_COUNT && has_node(planned) && !has_node(current)
+        });
+        learned.map(|(partition, _)| partition).collect()
+    }
+
     /// Returns the indexes in `nodes` of the current replicas of `partition`, then those of the next.
     pub fn get_replica_sets(&self, partition: Partition) -> impl Iterator<Item = &Vec<u16>> {
         let tables = std::iter::once(&self.replicas).chain(&self.next_replicas);

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
-use deltastore_model::api::{ClusterReply, DiskState, DiskStatus, Readiness, StatusReply};
+use deltastore_model::api::{
+    ClusterReply, DATA_DISK_NAME, DiskState, DiskStatus, Readiness, StatusReply,
+};
 use deltastore_model::{Name, NodeEntry, NodeState, Site, SiteState};
 use jiff::{SignedDuration, Timestamp};
 
@@ -49,10 +51,14 @@ fn describe_disk_problem(disk: &DiskStatus, is_node_full: bool) -> Option<String
             Some(format!("has filled disk={directory}; its other disks take new content"))
         }
         DiskState::Online | DiskState::Full => None,
-        DiskState::Failed => Some(format!(
-            "cannot use disk={directory} ({}); repair or replace it, and reload the node",
-            escape_text(disk.error.as_deref().unwrap_or_default())
-        )),
+        DiskState::Failed => {
+            let remedy = match disk.directory == DATA_DISK_NAME {
+                true => "it resumes by itself once that disk works; to replace it, stop the node",
+                false => "repair or replace it, and reload the node",
+            };
+            let error = escape_text(disk.error.as_deref().unwrap_or_default());
+            Some(format!("cannot use disk={directory} ({error}); {remedy}"))
+        }
     }
 }
 
@@ -371,4 +377,20 @@ pub fn describe_cluster(reply: &ClusterReply, problems: &[String], text: &mut St
         text.push_str("Nothing is degraded or in progress.\n");
     }
     text.extend(problems.iter().map(|problem| escape_text(problem) + "\n"));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_failed_content_directory_needs_a_reload() {
+        let advises_reload = |directory: &str| {
+            let (directory, state) = (directory.into(), DiskState::Failed);
+            let disk =
+                DiskStatus { directory, state, error: None, content_bytes: 0, free_bytes: 0 };
+            describe_disk_problem(&disk, false).unwrap().contains("reload")
+        };
+        assert_eq!([DATA_DISK_NAME, "/disk1"].map(advises_reload), [false, true]);
+    }
 }

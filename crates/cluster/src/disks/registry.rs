@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
-use deltastore_model::api::{DiskState, DiskStatus};
+use deltastore_model::api::{DATA_DISK_NAME, DiskState, DiskStatus};
 use deltastore_model::{ContentHash, Name, StorageKey};
 use deltastore_store::cache::ContentCache;
 use deltastore_store::{ContentStore, Result};
@@ -15,9 +15,6 @@ use super::spares::{SpareStore, Spares};
 use super::uses::ContentUses;
 use crate::rpc::{Failure, Outcome};
 use crate::storage::StoreObserver;
-
-/// The name of the store in the data directory in a node's status.
-const DATA_DISK_NAME: &str = "data_directory";
 
 pub(super) enum Phase {
     /// Its store is being opened or recovered, so its contents will probably return.
@@ -139,6 +136,12 @@ impl ContentDisks {
             true => Err(Failure::Restarted),
             false => Ok(state.set.clone()),
         }
+    }
+
+    /// Like `get_set`, and also returns whether that lacks a configured disk.
+    pub fn get_set_and_absence(&self) -> (Arc<DiskSet>, bool) {
+        let state = self.state.read();
+        (state.set.clone(), state.set.disks.len() <= state.directories.len())
     }
 
     /// Returns the data directory, followed by the content directories.

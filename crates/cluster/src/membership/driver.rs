@@ -14,6 +14,7 @@ use deltastore_scheduler::JobClass;
 use deltastore_store::Catalog;
 use derive_new::new;
 use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
@@ -38,11 +39,14 @@ use crate::worker::{Worker, WorkerState};
 const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 /// How often the cluster as a whole reads the layout of each site that is lost or joining.
 const FORK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// How often a learner copies the new changes while its move waits for something else.
+const LEARNER_UPDATE_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long each candidate leaves a step to the candidates before it.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 
-/// Returns whether a draining node has handed off everything.
+/// Returns whether a draining node has handed off everything. A disk that is out of service may have
+/// the last copy of a content, so it counts as empty only once its site has repaired that fault.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct IsDrained;
 
@@ -51,9 +55,23 @@ impl Request for IsDrained {
     type Reply = bool;
     const IS_EPOCH_BOUND: bool = true;
 
-    async fn serve(self, membership: &Arc<Membership>, _: &Arc<View>) -> Outcome<bool> {
-        let set = membership.store.get_complete_set()?;
-        Ok(set.find_next_key(StorageKey::default())?.is_none())
+    async fn serve(self, membership: &Arc<Membership>, view: &Arc<View>) -> Outcome<bool> {
+        let (set, has_absent_disk) = membership.store.get_set_and_absence();
+        if set.find_next_key(StorageKey::default())?.is_some() {
+            return Ok(false);
+        }
+        if !has_absent_disk {
+            return Ok(true);
+        }
+        // The audit of this node fills the queues of the others, so it is read first.
+        if membership.store.needs_recovery() || membership.audit.is_pending() {
+            return Ok(false);
+        }
+        let mut peers = view.get_site_peers(view.get_site());
+        peers.retain(|peer| !peer.is_self);
+        let calls = peers.iter().map(|peer| membership.rpc.call_peer(view, peer, GetStatus));
+        let statuses = try_join_all(Vec::from_iter(calls)).await?;
+        Ok(statuses.iter().all(|status| status.pending_replication == 0))
     }
 }
 
@@ -84,16 +102,19 @@ impl Request for MeasureLoad {
     }
 }
 
-fn is_in_transition(site: &Site) -> bool {
-    matches!(site.state, SiteState::Joining | SiteState::Leaving) || site.next_replicas.is_some()
+/// Returns the nodes that become a replica in a set of `site.next_replicas` that has at most
+/// `length_max` members.
+fn list_joiners(site: &Site, length_max: usize) -> BTreeSet<&Name> {
+    let pairs = site.replicas.iter().zip(site.next_replicas.iter().flatten());
+    let added = pairs
+        .filter(|(_, next)| next.len() <= length_max)
+        .flat_map(|(current, next)| next.iter().filter(|index| !current.contains(index)));
+    added.map(|&index| &site.nodes[usize::from(index)].name).collect()
 }
 
-/// Returns the nodes that become a replica of some partition in `site.next_replicas`.
-fn list_joiners(site: &Site) -> BTreeSet<&Name> {
-    let pairs = site.replicas.iter().zip(site.next_replicas.iter().flatten());
-    let added =
-        pairs.flat_map(|(current, next)| next.iter().filter(|index| !current.contains(index)));
-    added.map(|&index| &site.nodes[usize::from(index)].name).collect()
+/// Returns the joiners of `site` without which its next replicas have no majority.
+fn list_learners(site: &Site) -> BTreeSet<&Name> {
+    list_joiners(site, 2)
 }
 
 /// Returns the nodes of the sets in `site.next_replicas` that differ from the current ones.
@@ -337,7 +358,7 @@ impl Membership {
         let candidates = view.get_active_sites().flat_map(|site| site.get_replicas(0));
         let candidates: Vec<_> = candidates.map(|node| view.get_peer(node)).collect();
         let rank = candidates.iter().position(|peer| peer.is_self).filter(|_| {
-            layout.sites.iter().any(is_in_transition)
+            layout.sites.iter().any(Site::is_in_transition)
                 || plan_replica_moves(layout).is_some()
                 || !list_retiring_nodes(layout).is_empty()
         });
@@ -349,21 +370,51 @@ impl Membership {
             )
             .await;
         }
-        loop {
-            let agree = async {
-                self.consensus.agree_on_epoch(view, self.prepare_next_epoch(view).await?).await
-            };
-            if let Err(failure) = agree.await {
-                tracing::debug!(%failure, "the next epoch is not due or not agreed");
+        let current_learners = Mutex::default();
+        let agree = async || {
+            let next = self.prepare_next_epoch(view, &current_learners).await?;
+            self.consensus.agree_on_epoch(view, next).await
+        };
+        let repeat_agreement = async {
+            loop {
+                if let Err(failure) = agree().await {
+                    tracing::debug!(%failure, "the next epoch is not due or not agreed");
+                }
+                self.executor.sleep_with_jitter(RETRY_INTERVAL * (1 + rank as u32)).await;
             }
-            self.executor.sleep_with_jitter(RETRY_INTERVAL * (1 + rank as u32)).await;
-        }
+        };
+        tokio::join!(biased; repeat_agreement, self.update_learners(view, &current_learners));
+    }
+
+    /// Has each learner of the next moves copy its partitions until the epoch ends, and adds it to
+    /// `current_learners` when it lacks only recent changes.
+    async fn update_learners(&self, view: &Arc<View>, current_learners: &Mutex<BTreeSet<Name>>) {
+        let is_stable = !view.layout.sites.iter().any(Site::is_in_transition);
+        let Some(next) = is_stable.then(|| plan_replica_moves(&view.layout)).flatten() else {
+            return;
+        };
+        let update_learner = |peer: Arc<Peer>| async move {
+            let copy = || self.audit.run_pass_at(view, &peer, PassKind::Catalog);
+            // The second pass brings the changes from during the first, which can take minutes.
+            copy().await?;
+            while copy().await.is_ok() {
+                current_learners.lock().insert(peer.name.clone());
+                self.executor.sleep_with_jitter(LEARNER_UPDATE_INTERVAL).await;
+            }
+            Outcome::Ok(())
+        };
+        let learners = view.get_peers(next.sites.iter().flat_map(list_learners));
+        join_all(learners.into_iter().map(update_learner)).await;
     }
 
     /// Does the work that must precede the next epoch, and returns that epoch.
-    async fn prepare_next_epoch(self: &Arc<Self>, view: &Arc<View>) -> Outcome<Layout> {
+    async fn prepare_next_epoch(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        current_learners: &Mutex<BTreeSet<Name>>,
+    ) -> Outcome<Layout> {
         let layout = &view.layout;
-        if layout.sites.iter().any(is_in_transition) {
+        if layout.sites.iter().any(Site::is_in_transition) {
             self.consensus.fence_epoch(view).await?;
             let has_leaving_site = layout.sites.iter().any(|site| site.state == SiteState::Leaving);
             let sites = view
@@ -384,11 +435,14 @@ impl Membership {
             for site in &mut next.sites {
                 let members = view.get_peers(list_next_replicas(site));
                 let pings = members.iter().map(|peer| self.rpc.call_peer(view, peer, Ping));
-                if try_join_all(pings).await.is_err() {
+                let is_current = |name| current_learners.lock().contains::<Name>(name);
+                if !list_learners(site).into_iter().all(is_current)
+                    || try_join_all(pings).await.is_err()
+                {
                     site.next_replicas = None;
                 }
             }
-            if next.sites.iter().any(is_in_transition)
+            if next.sites.iter().any(Site::is_in_transition)
                 && self.consensus.fence_epoch(view).await.is_ok()
             {
                 return Ok(next);
@@ -419,7 +473,7 @@ impl Membership {
         awaits_joiners: bool,
     ) -> Outcome<()> {
         let partitions = view.get_all_partitions();
-        let joiners = if awaits_joiners { list_joiners(site) } else { BTreeSet::new() };
+        let joiners = if awaits_joiners { list_joiners(site, usize::MAX) } else { BTreeSet::new() };
         let is_sufficient = |replies: &Replies<()>| {
             let has_merged = |name: &Name| replies.iter().any(|(peer, ())| peer.name == *name);
             let is_covered = |&partition: &Partition| match &site.next_replicas {

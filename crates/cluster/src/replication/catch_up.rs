@@ -144,13 +144,18 @@ impl Replicator {
         self.replica.advance_recovery(start_id, RecoveryStage::Recovered).await
     }
 
-    /// Reconciles all of this node's partitions with a covering quorum of every active site.
+    /// Reconciles all of this node's partitions with a covering quorum of every active site, and
+    /// those that it must copy before they can move to it.
     pub(crate) async fn reconcile_with_all_sites(self: Arc<Self>) -> Outcome<()> {
         let (view, start_id) = {
             let state = self.replica.read_state();
             (state.view.clone(), state.start_id)
         };
-        let partitions = view.get_own_partitions();
+        let mut partitions = view.get_own_partitions();
+        // A learner without the space for a partition must not delay another change of the layout.
+        if !view.layout.sites.iter().any(Site::is_in_transition) {
+            partitions.extend(view.get_site().list_learned_partitions(&view.name));
+        }
         let rules = [CoveringRule::create_unready(view.get_active_sites(), &self.replica)];
         let covered =
             self.reconcile_with(&view, start_id, &rules, &partitions, &mut BTreeSet::new()).await?;

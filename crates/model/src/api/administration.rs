@@ -25,6 +25,9 @@ pub enum DiskState {
     Failed,
 }
 
+/// The `DiskStatus::directory` of the store in the data directory.
+pub const DATA_DISK_NAME: &str = "data_directory";
+
 /// One disk of a node. Its sizes are 0 while it is opening or has failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct DiskStatus {

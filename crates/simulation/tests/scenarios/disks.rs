@@ -7,7 +7,7 @@ use std::sync::Arc;
 use deltastore_model::api::DiskState;
 use deltastore_model::{FilePath, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in};
-use deltastore_simulation::request_kind::REPLICATE;
+use deltastore_simulation::request_kind::{EXPORT_CONTENTS, REPLICATE};
 use deltastore_simulation::{Envelope, IntentEntry, Machine, Volume, World};
 
 use crate::support::*;
@@ -209,4 +209,36 @@ fn save_in_flight_gets_a_second_copy_after_its_disk_fails() {
         assert_eq!(world.find_durable_sites(&[version]).len(), 2);
         erase_site(world, "b").await;
     });
+}
+
+#[test]
+fn draining_node_stays_until_its_failed_disk_has_returned_or_is_repaired() {
+    for returns in [false, true] {
+        check_scenario(&[1, 1], async |world| {
+            let (machine, volumes) = add_volumes(world, 2).await;
+            let files = save_files(world, 0..16).await;
+            let versions = Vec::from_iter(files.into_iter().flat_map(|file| file.head));
+            let wan_block = world.block_messages(|message| {
+                message.request_kind == EXPORT_CONTENTS && *message.receiver.site == *"b"
+            });
+            world.mark_disk_fault();
+            volumes[0].unmount_volume();
+            world.wait_until_disk_failed(&machine, &volumes[0]).await;
+            world.add_node("a").await;
+            world.drain_node("a1").await;
+            sleep_ms(60_000).await;
+            let is_member = || world.get_layout().find_node("a1").is_some();
+            assert!(is_member(), "node=a1 has left with the only local copies");
+            if returns {
+                machine.mount_volume(&volumes[0])
+            } else {
+                drop(wan_block)
+            }
+            world.wait_until_clear(|| is_member().then(|| "node=a1 is draining".into())).await;
+            world.get_machine("a2").flush_stores().await;
+            assert!(world.find_durable_sites(&versions).contains(&machine.site));
+            world.wait_until_repaired("a").await;
+            world.mark_disk_fault();
+        });
+    }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use deltastore_model::api::MembershipChange;
 use deltastore_model::{ErrorCode, FilePath, NumberQuery, SiteState, Version};
 use deltastore_simulation::random::draw_bytes;
-use deltastore_simulation::request_kind::GET_ROOTS;
+use deltastore_simulation::request_kind::{FETCH_CHANGES, GET_ROOTS};
 use deltastore_simulation::{Block, IntentEntry, Machine, World};
 
 use crate::support::*;
@@ -108,6 +108,25 @@ fn node_is_added_while_a_site_and_a_local_node_are_down() {
         save_in_all_partitions(world, "b1").await;
         switch_site_on(world, "c");
     });
+}
+
+#[test]
+fn small_site_serves_saves_while_a_new_node_copies_the_catalog() {
+    for node_count in [1, 2] {
+        check_scenario(&[node_count, 1], async |world| {
+            save_in_all_partitions(world, "a1").await;
+            let new_name = format!("a{}", node_count + 1);
+            let slow_copy = world.delay_messages(move |message| {
+                message.request_kind == FETCH_CHANGES && *message.sender.name == *new_name
+            });
+            world.add_node("a").await;
+            sleep_ms(5000).await;
+            for version in save_in_all_partitions(world, "a1").await {
+                world.read_heads(&world.get_machine("a1"), &version.entry.path).await.unwrap();
+            }
+            drop(slow_copy);
+        });
+    }
 }
 
 #[test]

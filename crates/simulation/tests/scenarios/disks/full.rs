@@ -267,7 +267,9 @@ async fn fill_node_without_replica(world: &World) -> Arc<Machine> {
 /// Adds a node while `joiner` cannot copy its new replica. With two sites, that needs a quorum at site a.
 async fn add_node_during_blocked_move(world: &World, joiner: &Machine) {
     sleep_ms(5000).await;
-    assert!(!joiner.is_ready(), "node={} has space for its new replica", joiner.name);
+    let (layout, name) = (world.get_layout(), &joiner.name);
+    let is_replica = layout.sites[0].is_replica(layout.get_partition("depot"), name);
+    assert!(!(is_replica && joiner.is_ready()), "node={name} has space for its new replica");
     let addition = tokio::time::timeout(std::time::Duration::from_secs(30), world.add_node("a"));
     addition.await.expect("site a has no quorum");
 }
@@ -285,9 +287,7 @@ fn site_keeps_its_quorum_while_it_grows_to_three_replicas_with_a_full_node() {
     });
 }
 
-/// A move begins without a check that the joiner has the space for its replica.
 #[test]
-#[should_panic(expected = "site a has no quorum")]
 fn site_keeps_its_quorum_while_it_shrinks_to_a_full_node() {
     check_scenario(&[2, 1], async |world| {
         let machine = fill_node_without_replica(world).await;
