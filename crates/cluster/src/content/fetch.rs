@@ -231,8 +231,16 @@ impl Fetcher {
                 // Another site that merely has a free link does not precede the local holders.
                 let is_deferred =
                     |peer: &Peer| peer.is_remote && options.accepts_own_copy && is_request;
+                // A slow owner has already failed to copy its links.
+                let is_late = |peer: &Peer| {
+                    is_request
+                        && !options.accepts_own_copy
+                        && !peer.is_remote
+                        && view.is_avoided(peer)
+                        && self.is_acting_for_slow_owner(name.key)
+                };
                 peers.sort_by_cached_key(|peer| {
-                    (peer.get_health() != Health::Healthy, is_deferred(peer))
+                    (peer.get_health() != Health::Healthy, is_late(peer), is_deferred(peer))
                 });
                 peers
             });

@@ -5,6 +5,7 @@
 //! A fallback holder that acts for a slow owner gets the links that its spare copy lacks in the same way.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::{Content, ContentHash, StorageKey};
 use deltastore_store::ContentStore;
@@ -21,6 +22,10 @@ use crate::rpc::{Failure, Outcome, Peer, Request, View};
 
 /// The links that are transferred at a time.
 const LINK_WINDOW: usize = 8;
+/// An avoided holder is awaited for about the time that a fetch from another site takes: this, and the
+/// time for each byte. Its disk may hang.
+const AVOIDED_HOLDER_TIMEOUT: Duration = Duration::from_millis(500);
+const AVOIDED_HOLDER_NS_PER_BYTE: u64 = 100;
 
 /// Returns the links of an intact chain that is no spare copy.
 #[derive(Serialize, Deserialize)]
@@ -72,6 +77,21 @@ impl Fetcher {
         matches!(&holders[..], [owner, fallback, ..] if fallback.is_self && owner.is_slow())
     }
 
+    async fn call_link_holder<R: Request>(
+        &self,
+        view: &Arc<View>,
+        peer: &Arc<Peer>,
+        request: R,
+    ) -> Outcome<R::Reply> {
+        let work_ns = request.get_work_bytes().saturating_mul(AVOIDED_HOLDER_NS_PER_BYTE);
+        let call = self.rpc.call_unless_silent(view, peer, request);
+        if !view.is_avoided(peer) {
+            return call.await;
+        }
+        let duration = AVOIDED_HOLDER_TIMEOUT + Duration::from_nanos(work_ns);
+        tokio::time::timeout(duration, call).await.map_err(|_| Failure::from_timeout())?
+    }
+
     /// Returns another holder and its chain, if that has a content that this node lacks: the first
     /// fallback holder if this node is the owner, and a slow owner if this node is that fallback holder.
     pub(super) async fn find_fallback_chain(
@@ -87,7 +107,7 @@ impl Fetcher {
             [owner, ..] if self.is_acting_for_slow_owner(id.0) => owner.clone(),
             _ => return None,
         };
-        let links = self.rpc.call_unless_silent(view, &peer, ListLinks(id)).await.ok()?;
+        let links = self.call_link_holder(view, &peer, ListLinks(id)).await.ok()?;
         Some((peer, links))
     }
 
@@ -117,7 +137,7 @@ impl Fetcher {
         let view = &self.rpc.get_view();
         let fetch_link = |(hash, stored_bytes): (ContentHash, u64)| {
             let request = ExportLink { id: (key, hash), stored_bytes };
-            let call = self.rpc.call_unless_silent(view, &peer, request);
+            let call = self.call_link_holder(view, &peer, request);
             async move {
                 let SpareLink { confirmation, payload, .. } = call.await?;
                 Outcome::Ok((self.payloads.take_payload(payload).await?, confirmation))

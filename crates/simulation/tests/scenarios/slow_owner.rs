@@ -102,6 +102,25 @@ fn fallback_holder_without_a_spare_copy_takes_the_links_of_the_slow_owner() {
 }
 
 #[test]
+fn fallback_holder_without_a_spare_copy_does_not_wait_for_an_owner_whose_jobs_hang() {
+    for origin in ["a1", "a2", "a3", "b1"] {
+        let configure = |settings: &mut deltastore_cluster::Settings| settings.spare_bytes_max = 0;
+        check_configured_scenario(&[3, 1], configure, async |world| {
+            let mut file = save_file(world).await;
+            let owner = &list_holders(world, "a")[..1];
+            stall_machines(world, owner).await;
+            if *owner[0].name != *origin {
+                let start_time = get_elapsed_time();
+                file.save_edit(world, origin).await;
+                let duration = get_elapsed_time() - start_time;
+                assert!(duration < Duration::from_secs(3), "duration={duration:?}");
+            }
+            end_job_delays(world);
+        });
+    }
+}
+
+#[test]
 fn owner_gets_its_contents_after_a_delay_and_its_saves_after_its_slowness() {
     check_scenario(&[3, 1, 1], async |world| {
         let mut file = save_file(world).await;
