@@ -1,15 +1,17 @@
-//! Recreates the branches whose log entries follow a lost change or entry.
+//! Recreates the branches and merges whose log entries follow a lost change or entry.
 //!
 //! Their depots' numbers from the loss on are reserved. The intact changes get the next ones in their
 //! original order, and each branch starts from the same change as before, or the last intact one before
 //! it. It keeps its id, from which those of its inherited versions derive, so their children apply too.
-//! A branch is dropped if the lost records leave open which change that is.
+//! A branch is dropped if the lost records leave open which change that is. A merge names its trees by
+//! their new numbers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use deltastore_model::{
-    Branch, ChangeId, ChangeNumber, Layout, LogEntry, LogOperation, Name, NumberQuery, Partition,
+    Branch, BranchMerge, ChangeId, ChangeNumber, ChangeRecord, FilePath, Layout, LogEntry,
+    LogOperation, Name, NumberQuery, NumberedChange, Partition,
 };
 use deltastore_store::{AppliedEntry, Catalog, IntactRecord};
 
@@ -58,15 +60,15 @@ fn append_operations(target: &Catalog, depot: &str, operations: &[LogOperation])
     Ok(())
 }
 
-/// Returns the events of `depot` after the loss, in their order, and the count of its intact changes that
-/// had no number at the end of the run.
+/// Returns the events of `depot` after the loss, in their order, and its intact changes that had no number
+/// at the end of the run.
 fn list_events(
     target: &Catalog,
     depot: &str,
     remainder: &Remainder,
     stored: &Snapshot,
     changes: &BTreeMap<ChangeId, UnnumberedChange>,
-) -> Result<(Vec<Event>, u64)> {
+) -> Result<(Vec<Event>, Vec<ChangeId>)> {
     let partition = compute_partition(depot);
     let entries = remainder.entries.range((partition, 0)..=(partition, u64::MAX));
     let named_ids =
@@ -112,7 +114,23 @@ fn list_events(
     if stored.log_lengths.get(usize::from(partition)).is_some_and(|&length| next_index < length) {
         events.push(Event::LostEntries);
     }
-    Ok((events, unnamed.len() as u64))
+    Ok((events, unnamed.into_values().collect()))
+}
+
+/// Removes the reservations that had no effect, because `events` had passed their numbers since `start`.
+fn remove_passed_reservations(events: &mut Vec<Event>, start: ChangeNumber) {
+    let mut number_min = start;
+    events.retain(|event| match *event {
+        Event::Reserve(number) if number <= number_min => false,
+        Event::Reserve(number) => {
+            number_min = number;
+            true
+        }
+        _ => {
+            number_min += u64::from(matches!(event, Event::Change(_) | Event::Branch(_)));
+            true
+        }
+    });
 }
 
 /// The least and the greatest number that a change or branch may have had.
@@ -167,11 +185,30 @@ struct DepotReplay {
 }
 
 impl DepotReplay {
-    /// Numbers the changes before the next branch, and creates or drops that.
+    /// Returns the oldest and the newest tree that may have had the original `number`.
+    fn translate_number(
+        &self,
+        target: &Catalog,
+        depot: &str,
+        number: ChangeNumber,
+    ) -> Result<[NumberedChange; 2]> {
+        let [oldest, newest] = [1, 0].map(|index| {
+            let count = self.renumbered_ids.partition_point(|(bounds, _)| bounds[index] <= number);
+            let query = match self.renumbered_ids[..count].last() {
+                Some(&(_, id)) => NumberQuery::Change(id),
+                None => NumberQuery::Number(number.min(self.intact_number)),
+            };
+            target.find_numbered_change(depot, query)
+        });
+        Ok([oldest?.unwrap_or_default(), newest?.unwrap_or_default()])
+    }
+
+    /// Numbers the changes before the next branch, and creates or drops that. After the last branch, it
+    /// numbers the remaining changes.
     fn create_next_branch(&mut self, target: &Catalog, depot: &str) -> Result<()> {
         // The reservation has closed the earlier times, so each number gets the first open one.
         let (mut operations, time_us) = (Vec::new(), 0);
-        for (event, bounds) in self.events.by_ref() {
+        while let Some((event, bounds)) = self.events.next() {
             match event {
                 Event::Change(id) if target.get_stamp(id)?.is_some() => {
                     operations.push(LogOperation::Number { id, time_us });
@@ -180,24 +217,17 @@ impl DepotReplay {
                 Event::Branch(later) => {
                     append_operations(target, depot, &operations)?;
                     let LaterBranch { mut branch, id, site, .. } = *later;
-                    let [count_max, count_min] = [0, 1].map(|index| {
-                        (self.renumbered_ids)
-                            .partition_point(|(bounds, _)| bounds[index] <= branch.source.number)
-                    });
+                    let [source, newest] =
+                        self.translate_number(target, depot, branch.source.number)?;
                     let source_path = branch.source.get_folded_directory();
                     let is_source_dropped = self.dropped_branches.iter().any(|dropped| {
                         let path = dropped.get_folded_destination();
                         path.starts_with(&source_path) || source_path.starts_with(&path)
                     });
-                    if count_min != count_max || is_source_dropped {
+                    if source != newest || is_source_dropped {
                         self.dropped_branches.push(branch);
-                        break;
+                        return Ok(());
                     }
-                    let query = match self.renumbered_ids[..count_min].last() {
-                        Some(&(_, id)) => NumberQuery::Change(id),
-                        None => NumberQuery::Number(branch.source.number.min(self.intact_number)),
-                    };
-                    let source = target.find_numbered_change(depot, query)?.unwrap_or_default();
                     (branch.source.number, branch.source.digest) = (source.number, source.digest);
                     let operation =
                         LogOperation::RestoreBranch { branch: branch.into(), id, site, time_us };
@@ -205,13 +235,89 @@ impl DepotReplay {
                     if target.find_numbered_change(depot, NumberQuery::Change(id))?.is_some() {
                         self.renumbered_ids.push((bounds, id));
                     }
-                    break;
+                    return Ok(());
                 }
                 _ => {}
             }
         }
-        Ok(())
+        append_operations(target, depot, &operations)
     }
+}
+
+/// Returns, by the id of its change, each merge of `source` that names a number which `target` has lost.
+fn list_later_merges(
+    source: &Catalog,
+    intact_numbers: &BTreeMap<String, ChangeNumber>,
+    stored: &Snapshot,
+) -> Result<BTreeMap<ChangeId, BranchMerge>> {
+    let mut merges = BTreeMap::new();
+    source.scan_intact_records(|_, record| {
+        match record {
+            IntactRecord::Change(ChangeRecord { change, .. }) => {
+                if let Some(merge) = change.get_merge() {
+                    merges.entry(change.get_id()).or_insert_with(|| merge.clone());
+                }
+            }
+            IntactRecord::LogEntry(_, entry) => {
+                for operation in entry.operations {
+                    if let LogOperation::RestoreMerge { id, merge, .. } = operation {
+                        merges.insert(id, *merge);
+                    }
+                }
+            }
+            _ => {}
+        }
+        anyhow::Ok(())
+    })?;
+    let is_lost = |directory: &FilePath, number: ChangeNumber| {
+        let depot = directory.get_directory_depot();
+        let last_number = stored.last_numbers.as_ref().and_then(|numbers| numbers.get(depot));
+        number > intact_numbers.get(depot).copied().unwrap_or(0) && Some(&number) <= last_number
+    };
+    merges.retain(|_, BranchMerge { source, destination, destination_number }| {
+        is_lost(&source.directory, source.number)
+            || destination_number.is_some_and(|number| is_lost(destination, number))
+    });
+    Ok(merges)
+}
+
+/// Appends `merges` with the new numbers of their trees. Of several possible sources it takes the oldest.
+fn restore_merges(
+    target: &Catalog,
+    replays: &BTreeMap<&str, DepotReplay>,
+    merges: &BTreeMap<ChangeId, BranchMerge>,
+    time_us: i64,
+) -> Result<()> {
+    let mut operations = BTreeMap::<_, Vec<_>>::new();
+    for (&id, original) in merges {
+        let [source_depot, depot] = list_merge_depots(original);
+        let mut merge = Box::new(original.clone());
+        if merge.source.number > replays[source_depot].intact_number {
+            let [source, _] = replays[source_depot].translate_number(
+                target,
+                source_depot,
+                merge.source.number,
+            )?;
+            (merge.source.number, merge.source.digest) = (source.number, source.digest);
+        }
+        if let Some(number) = &mut merge.destination_number
+            && *number > replays[depot].intact_number
+        {
+            *number = replays[depot].translate_number(target, depot, *number)?[1].number;
+        }
+        operations.entry(depot).or_default().push(LogOperation::RestoreMerge {
+            id,
+            merge,
+            time_us,
+        });
+    }
+    operations
+        .iter()
+        .try_for_each(|(depot, operations)| append_operations(target, depot, operations))
+}
+
+fn list_merge_depots(merge: &BranchMerge) -> [&str; 2] {
+    [&merge.source.directory, &merge.destination].map(FilePath::get_directory_depot)
 }
 
 /// Continues the logs of `target`, which has the records of `source` that apply without `remainder`.
@@ -224,7 +330,11 @@ pub(crate) fn restore_later_branches(
     mut reservations: BTreeMap<Partition, Vec<LogOperation>>,
 ) -> Result<Vec<String>> {
     let branches = remainder.entries.values().filter_map(|(_, entry)| entry.get_branch());
-    let depots = BTreeSet::from_iter(branches.map(|branch| branch.destination.get_depot()));
+    let intact_numbers = target.list_last_numbers()?;
+    let merges = list_later_merges(source, &intact_numbers, stored)?;
+    let merge_depots = BTreeSet::from_iter(merges.values().flat_map(list_merge_depots));
+    let mut depots = merge_depots.clone();
+    depots.extend(branches.map(|branch| branch.destination.get_depot()));
     if depots.is_empty() {
         return Ok(Vec::new());
     }
@@ -242,13 +352,19 @@ pub(crate) fn restore_later_branches(
         anyhow::Ok(())
     })?;
     let (mut replays, mut branch_depots) = (BTreeMap::new(), BTreeMap::new());
-    let intact_numbers = target.list_last_numbers()?;
     for &depot in &depots {
-        let (events, unnumbered_count) = list_events(target, depot, &remainder, stored, &changes)?;
+        let (mut events, unnumbered_ids) =
+            list_events(target, depot, &remainder, stored, &changes)?;
         let last_number = stored.last_numbers.as_ref().and_then(|numbers| numbers.get(depot));
-        let end = last_number.map(|number| number.saturating_sub(unnumbered_count));
+        let end = last_number.map(|number| number.saturating_sub(unnumbered_ids.len() as u64));
         let start = intact_numbers.get(depot).copied().unwrap_or(0);
-        let numbers = compute_number_bounds(&events, start, end);
+        remove_passed_reservations(&mut events, start);
+        let mut numbers = compute_number_bounds(&events, start, end);
+        // Only a lost entry at the end of the log can have numbered these.
+        for id in unnumbered_ids {
+            numbers.push(numbers.last().unwrap_or(&[start; 2]).map(|number| number + 1));
+            events.push(Event::Change(id));
+        }
         for event in &events {
             if let Event::Branch(later) = event {
                 branch_depots.insert(later.sequence, depot);
@@ -279,6 +395,10 @@ pub(crate) fn restore_later_branches(
         }
         maintain_catalog(target)
     })?;
+    for (depot, replay) in replays.iter_mut().filter(|(depot, _)| merge_depots.contains(*depot)) {
+        replay.create_next_branch(target, depot)?;
+    }
+    restore_merges(target, &replays, &merges, stored.time.as_microsecond())?;
     let dropped_branches = replays.into_values().flat_map(|replay| replay.dropped_branches);
     Ok(dropped_branches.map(|branch| branch.destination.to_string()).collect())
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::change::encode_fields;
-use crate::{Branch, ChangeId, LockRequest, LogDigest, Name};
+use crate::{Branch, BranchMerge, ChangeId, LockRequest, LogDigest, Name};
 
 /// The position of a change in its depot, from 1. Number 0 names the empty tree.
 pub type ChangeNumber = u64;
@@ -146,6 +146,9 @@ pub enum LogOperation {
     /// Like `Branch`, for one whose source has another number after the restore of a damaged backup. It
     /// keeps its `id`, and so the ids of its inherited versions. No lock prevents it.
     RestoreBranch { branch: Box<Branch>, id: ChangeId, site: Name, time_us: i64 },
+    /// Replaces the merge that the numbered change `id` records, because the restore of a damaged backup
+    /// has given its trees other numbers.
+    RestoreMerge { id: ChangeId, merge: Box<BranchMerge>, time_us: i64 },
 }
 
 impl LogOperation {

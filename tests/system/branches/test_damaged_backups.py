@@ -1,5 +1,7 @@
 """`merge` after `backup restore --allow-damage`."""
 
+import pytest
+
 from backup.test_backup import flip_byte
 from operations import open_dev, run_cli
 from shelves.helpers import clone_workspace
@@ -24,3 +26,37 @@ async def test_branches_merge_after_a_restore_that_loses_a_merged_number(tmp_pat
         dash = await clone_workspace(restored, tmp_path / "restored", prefix="game/dash")
         await dash.run_command("merge", "game/main")
         assert dash.read_files() == {"first": b"1", "merged": b"2", "unmerged": b"3"}
+
+
+@pytest.mark.parametrize("release_prefix", ["game/release", "other/release"])
+@pytest.mark.parametrize("damaged_depots", [["game"], ["other"], ["game", "game"]])
+async def test_merge_keeps_its_base_after_damaged_restores(
+    tmp_path, release_prefix, damaged_depots
+):
+    async with open_dev() as source, open_dev() as first, open_dev() as second:
+        client = source.nodes[0].client
+        await client.save_file("game/main/first", b"1")
+        await run_cli(client, "branch", "create", "game/main", release_prefix)
+        for index, depot in reversed(list(enumerate(damaged_depots))):
+            await client.save_file(f"{depot}/notes{index}", b"", message=f"damaged record {index}")
+        main = await clone_workspace(client, tmp_path / "main", prefix="game/main")
+        release = await clone_workspace(client, tmp_path / "release", prefix=release_prefix)
+        for files in ({"kept": b"2"}, {"first": b"undone", "undone": b"3"}):
+            await main.save_files(files)
+            await release.run_command("merge", "game/main")
+            await release.save_files({})
+        await main.run_command("rm", "undone")
+        await main.save_files({"first": b"1"})
+        for index, target in zip(range(len(damaged_depots)), (first, second), strict=False):
+            backup = tmp_path / f"backup{index}"
+            await run_cli(client, "backup", "create", backup)
+            flip_byte(backup, f"damaged record {index}".encode(), "catalog-*.log")
+            client = target.nodes[0].client
+            await run_cli(client, "backup", "restore", backup, "--allow-damage", expected_status=1)
+
+        for prefixes in (["game/main", release_prefix], [release_prefix, "game/main"]):
+            directory = tmp_path / f"restored-{prefixes[1].replace('/', '-')}"
+            workspace = await clone_workspace(client, directory, prefix=prefixes[1])
+            await workspace.run_command("merge", prefixes[0])
+            assert workspace.read_files() == {"first": b"1", "kept": b"2"}
+            await workspace.save_files({})

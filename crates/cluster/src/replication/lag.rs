@@ -52,6 +52,7 @@ impl Request for MeasureLag {
                     | LogOperation::Unlist { time_us, .. }
                     | LogOperation::Branch { time_us, .. }
                     | LogOperation::RestoreBranch { time_us, .. }
+                    | LogOperation::RestoreMerge { time_us, .. }
                     | LogOperation::Lock { time_us, .. }) = *operation;
                     lag_us = now_us.saturating_sub(time_us).max(lag_us);
                 }

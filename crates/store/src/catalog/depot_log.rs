@@ -161,6 +161,13 @@ impl Writer<'_> {
                         new_branch = transaction.prepare_branch(log, operation, *time_us)?;
                     }
                 }
+                LogOperation::RestoreMerge { id, merge, .. } => {
+                    if let Some(change) = tables.locate_change(*id)?
+                        && let Some(number) = tables.get_change_number(change.address)?
+                    {
+                        transaction.put_merge(merge, number);
+                    }
+                }
                 LogOperation::Lock { request, time_us } => {
                     transaction.apply_lock_request(request, *time_us)?;
                 }
