@@ -12,6 +12,8 @@ use gix_imara_diff::{Algorithm, Diff, InternedInput, Token};
 /// The most lines of both versions together that the histogram diff gets.
 const HISTOGRAM_LINES_MAX: usize = 2048;
 const SPLIT_DEPTH_MAX: usize = 4;
+/// If more unique lines than this have moved, as in a reordered export, the Myers diff matches none of them.
+const MOVED_LINES_MAX: usize = 1024;
 
 /// The line indexes `old` are replaced by `new`.
 #[derive(Clone, Debug, PartialEq)]
@@ -36,10 +38,12 @@ pub struct Alignments {
 
 impl Alignments {
     pub fn compute(old: &[u8], new: &[u8]) -> Self {
-        let (input, mut shortest) = (intern_lines(old, new), Differ::default());
+        let (mut input, mut shortest) = (intern_lines(old, new), Differ::default());
+        let anchored = diff_anchored(&input);
+        mask_moved_lines(&mut input, &anchored);
         shortest.run_algorithm(Algorithm::Myers, &input, [0, 0]);
         let line_counts = [input.before.len(), input.after.len()];
-        Self { anchored: diff_anchored(&input), shortest: shortest.hunks, line_counts }
+        Self { anchored, shortest: shortest.hunks, line_counts }
     }
 
     /// Returns the diff in which a line is unchanged only if both match it alike.
@@ -88,6 +92,22 @@ fn count_lines<T: Eq + Hash>(input: &InternedInput<T>) -> LineCounts {
         }
     }
     counts
+}
+
+/// Replaces the new occurrences of the unique lines that `hunks` move, if they exceed `MOVED_LINES_MAX`. The
+/// Myers diff is slowest on those, and discards a line that only one version has.
+fn mask_moved_lines(input: &mut InternedInput<&[u8]>, hunks: &[Hunk]) {
+    let indexes = hunks.iter().flat_map(|hunk| hunk.new.clone());
+    if indexes.clone().nth(MOVED_LINES_MAX).is_none() {
+        return;
+    }
+    let counts = count_lines(input);
+    let moved = Vec::from_iter(indexes.filter(|&i| counts[input.after[i].0 as usize] == [1, 1]));
+    if moved.len() > MOVED_LINES_MAX {
+        // No line is empty.
+        let absent = input.interner.intern(b"");
+        moved.into_iter().for_each(|index| input.after[index] = absent);
+    }
 }
 
 /// Returns the old and the new index of the most unique lines that have one order in both versions.
