@@ -39,7 +39,7 @@ async def open_dev(*options: str, sites: int = 2, nodes: int = 1) -> AsyncIterat
 async def run_cli(
     client: Client | None,
     *arguments: str | Path,
-    expected_status: int = 0,
+    expected_status: int | None = 0,
     cwd: Path | None = None,
     **variables: str,
 ) -> Json:
@@ -61,7 +61,7 @@ async def run_cli(
         stderr=asyncio.subprocess.PIPE,
     )
     stdout, stderr = await process.communicate()
-    assert process.returncode == expected_status, f"{arguments}: {stderr.decode()}"
+    assert expected_status in (process.returncode, None), f"{arguments}: {stderr.decode()}"
     document: Json = json.loads(stdout)
     return document
 

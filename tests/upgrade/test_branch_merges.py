@@ -33,3 +33,26 @@ def test_released_branch_of_a_tag_gets_only_the_missing_changes(release, current
         current.run_command("save", "-m", "merge", cwd="release")
         texts = [(tmp_path / "release" / name).read_text() for name in ("fix", "feature", "missed")]
         assert texts == ["new", "new", missed]
+
+
+@pytest.mark.skipif(RELEASE_VERSION < "0.4", reason="it has no merges")
+@pytest.mark.parametrize("prefix", ["game/release", "lines/release"])
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_released_merge_is_the_base_of_the_next(release, current, tmp_path, prefix, is_saved):
+    release.run_command("clone", "game/main", "main")
+    save_text(release, "main", "undone", "old")
+    release.run_command("branch", "create", "game/main", prefix)
+    release.run_command("clone", prefix, "release")
+    for name in ("undone", "kept"):
+        save_text(release, "main", name, "new")
+    release.run_command("merge", "game/main", cwd="release")
+    if is_saved:
+        release.run_command("save", "-m", "merge", cwd="release")
+    save_text(release, "main", "undone", "old")
+    upgrade_nodes(release, current)
+
+    if not is_saved:
+        assert current.run_command("save", "-m", "merge", cwd="release")["merged_branch"]
+    current.run_command("merge", "game/main", cwd="release")
+    texts = [(tmp_path / "release" / name).read_text() for name in ("undone", "kept")]
+    assert texts == ["old", "new"]

@@ -298,3 +298,28 @@ def test_import_keeps_the_empty_tree_that_a_release_has_answered(release, curren
     assert current.run_process("import", "git", repository, "game").returncode in (0, 3)
     if current.run_command(*listing)["files"]:
         pytest.fail("the import has altered the tree of an answered time")
+
+
+@pytest.mark.skipif(RELEASE_VERSION < "0.3.1", reason="earlier releases import no branch")
+def test_released_lines_merge_after_another_import(release, current, tmp_path):
+    repository = tmp_path / "repository"
+    commit_file(repository, "first")
+    run_git(repository, "checkout", "-b", "side")
+    commit_file(repository, "undone")
+    run_git(repository, "checkout", "-")
+    run_git(repository, "merge", "--no-ff", "-m", "Merge", "side")
+    run_git(repository, "rm", "undone")
+    commit_file(repository, "second")
+    run_git(repository, "checkout", "side")
+    commit_file(repository, "unmerged")
+    run_git(repository, "checkout", "-")
+    arguments = ("import", "git", repository, "game/main", "--branch", "side=game/side")
+    release.run_command(*arguments)
+    release.kill_nodes()
+    current.start_nodes()
+    current.run_command("clone", "game/main", "main")
+    refusal = current.run_command("merge", "game/side", cwd="main", status=3)
+    assert "no common ancestor" in refusal["message"]
+    assert current.run_command(*arguments)["version_count"] == 0
+    current.run_command("merge", "game/side", cwd="main")
+    assert sorted(read_tree(tmp_path / "main")) == ["first", "second", "unmerged"]

@@ -4,8 +4,10 @@
 mod bases;
 mod copy;
 mod graph;
+mod imported_lines;
 mod merge_graph;
 mod tag_trees;
+mod unmerged;
 
 use deltastore_model::api::{
     self, BranchesQuery, BranchesReply, CreateBranchRequest, CreatedBranchReply,
@@ -16,6 +18,7 @@ use serde::Serialize;
 
 use self::copy::CopiedBranch;
 pub use self::merge_graph::{BranchPoint, MergeGraph};
+pub use self::unmerged::UnmergedChanges;
 use crate::failover::Policy;
 use crate::routing::Route;
 use crate::transport::Request;

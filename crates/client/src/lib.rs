@@ -10,6 +10,7 @@ mod catalog_check;
 mod changes;
 mod claims;
 mod client;
+mod commit_graph;
 mod download;
 mod endpoint;
 mod error;
@@ -34,9 +35,11 @@ mod trees;
 mod upload;
 mod window;
 
+pub use self::commit_graph::{CommitGraph, RecordedCommit};
 pub use activity::{Activity, set_activity_observer};
 pub use branch::{
-    BranchOptions, BranchPoint, BranchReport, MergeGraph, normalize_prefix, strip_directory,
+    BranchOptions, BranchPoint, BranchReport, MergeGraph, UnmergedChanges, normalize_prefix,
+    strip_directory,
 };
 pub use catalog::{Changes, ListOptions, Listing, VersionReference, ignore_error};
 pub use changes::{ChangeDetails, IncompleteTree};

@@ -3,6 +3,8 @@
 use std::collections::{HashMap, HashSet};
 use std::io;
 
+use jiff::Timestamp;
+
 use crate::git::{Commit, Repository};
 use crate::imported::Imported;
 
@@ -10,7 +12,10 @@ pub(super) struct LineCommit {
     pub commit: Commit,
     /// The time of the merge that brought it to the main chain. If there is none, the commit comes
     /// after its ancestors and after nothing else, so the tree at its number is its tree in git.
+    /// A commit that `is_future` has the time of the next one, since times never decrease in the log.
     pub merge_time_s: Option<i64>,
+    /// For a commit of the main chain with a later time than the next one, whether that time lies ahead.
+    pub is_future: Option<bool>,
     /// Whether an earlier run has finished it, so that it gets no further version.
     pub is_complete: bool,
 }
@@ -88,6 +93,13 @@ fn annotate_commits(
     for commit in commits.into_iter().rev() {
         // A new commit is numbered after every imported one, whether that is its ancestor or not.
         let is_merged = precedes_imported || !chain.contains(&commit.id);
+        // The run that has claimed a tip knows no later commit, and every run must save the same changes.
+        let is_tip = line.is_empty() || imported.tips.contains(&commit.id);
+        let is_future = (!is_merged && !is_tip && commit.time_s > chain_time_s).then(|| {
+            let claimed = imported.future_commits.get(&commit.id).copied();
+            claimed.unwrap_or_else(|| commit.time_s > Timestamp::now().as_second())
+        });
+        let is_merged = is_merged || is_future == Some(true);
         if !is_merged {
             chain_time_s = commit.time_s;
         }
@@ -101,6 +113,7 @@ fn annotate_commits(
         line.push(LineCommit {
             commit,
             merge_time_s: is_merged.then_some(chain_time_s),
+            is_future,
             is_complete,
         });
     }

@@ -50,6 +50,8 @@ pub(super) struct Imported {
     pub purged_contents: HashSet<Content>,
     /// See `TipClaims`.
     pub tips: Vec<String>,
+    /// The results of `claim_future_commits`.
+    pub future_commits: HashMap<String, bool>,
 }
 
 /// Returns the changes under `prefix` with a number above `after`, oldest first.

@@ -3,6 +3,7 @@
 //! The import keeps no local state. A version names its commit in an attribute, so a later run
 //! finds what is imported already, and continues an interrupted import or adds newer commits.
 
+mod ancestry;
 mod checkout;
 mod commits;
 mod git;
@@ -29,6 +30,7 @@ use deltastore_model::{ErrorCode, NestedPathFinder, fold_path, has_conflict};
 use deltastore_workspace::{Failure, Remote};
 use serde::Serialize;
 
+use self::ancestry::LineAncestry;
 use self::commits::list_line;
 use self::git::{Repository, describe_git_error};
 use self::history::History;
@@ -37,7 +39,9 @@ use self::ownership::identify_unmarked_commits;
 use self::plan::Plan;
 use self::purges::{RepositoryPurges, find_purged_blobs};
 use self::times::check_open_times;
-use self::tips::{TipClaims, claim_branch_point, claim_merged_commits, fetch_tip_claims};
+use self::tips::{
+    TipClaims, claim_branch_point, claim_future_commits, claim_merged_commits, fetch_tip_claims,
+};
 use self::unconverted::find_unconverted_versions;
 use self::writer::{Writer, list_copy_sources};
 
@@ -83,6 +87,8 @@ struct Planner<'a> {
     report: ImportReport,
     /// By prefix, the results of `claim_merged_commits`.
     claimed_tips: HashMap<String, BTreeSet<String>>,
+    /// By prefix, the results of `claim_future_commits`.
+    future_commits: HashMap<String, HashMap<String, bool>>,
     /// The branches whose branch point another run claimed while they were planned.
     replanned_prefixes: HashSet<String>,
     /// For each plan: its prefix, its tip, and the claims that it assumes.
@@ -235,8 +241,12 @@ impl Planner<'_> {
         let (claiming_tip, mut tips) = (&claims.claiming_tip, Vec::from_iter(claims.tips.clone()));
         tips.extend(self.claimed_tips.get(prefix).into_iter().flatten().cloned());
         let changes = list_changes(self.client, prefix, 0).await?;
-        let mut imported =
-            Imported { tips, ..Imported::fetch(self.client, prefix, &changes).await? };
+        let future_commits = self.future_commits.get(prefix).cloned().unwrap_or_default();
+        let mut imported = Imported {
+            tips,
+            future_commits,
+            ..Imported::fetch(self.client, prefix, &changes).await?
+        };
         self.purges.contents.extend(&imported.purged_contents);
         imported.exclude_deleted_history(|id| self.repository.resolve_commit(id).is_ok());
         let mut claimed_point = None;
@@ -369,6 +379,11 @@ impl Planner<'_> {
                 has_lost_claim |= point.as_deref() != plan.get_branch_point()
                     && self.replanned_prefixes.insert(plan.history.prefix.clone());
             }
+            let future_commits =
+                self.future_commits.entry(plan.history.prefix.clone()).or_default();
+            if !claim_future_commits(self.client, plan, future_commits).await? {
+                return Ok(false);
+            }
             let known_tips = self.claimed_tips.entry(plan.history.prefix.clone()).or_default();
             for tip in claim_merged_commits(self.client, plan).await? {
                 has_lost_claim |= known_tips.insert(tip);
@@ -420,6 +435,7 @@ pub async fn import_git(
         plans,
         report,
         claimed_tips,
+        future_commits: HashMap::new(),
         replanned_prefixes,
         assumed_claims,
         registered_tips,
@@ -437,11 +453,15 @@ pub async fn import_git(
         |plan: &Plan| Some(plans[0].find_step(plan.get_branch_point()?)?.node_count);
     let (node_counts, mut main_history) =
         (Vec::from_iter(plans.iter().map(find_node_count)), None::<History>);
+    let has_branches = plans.len() > 1;
     for (plan, node_count) in plans.into_iter().zip(node_counts) {
         if let Some(main) = &main_history {
             writer.copy_sources = list_copy_sources(main, node_count.unwrap_or(main.nodes.len()));
         }
+        let ancestry = LineAncestry::from_plan(&plan);
         let history = writer.write_plan(plan).await?;
+        let main_prefix = main_history.as_ref().map(|main| &*main.prefix);
+        ancestry.record_commits((client, &repository), &history, main_prefix, has_branches).await?;
         writer.report.conflicts.extend(list_conflicts(client, &history.prefix).await?);
         main_history.get_or_insert(history);
     }

@@ -25,6 +25,8 @@ pub(super) struct Step {
     pub commit: Commit,
     /// See `LineCommit`.
     pub merge_time_s: Option<i64>,
+    /// See `LineCommit`.
+    pub is_future: Option<bool>,
     /// Whether the commit starts a branch with copies of the main line's versions.
     pub is_branch_point: bool,
     pub attributes: Arc<Attributes>,
@@ -129,7 +131,7 @@ impl Plan {
         let mut steps = Vec::new();
         let mut pattern_files = PatternFiles::new(repository);
         for (line_commit, mut differences) in commits.into_iter().zip(inputs) {
-            let LineCommit { commit, merge_time_s, is_complete } = line_commit;
+            let LineCommit { commit, merge_time_s, is_future, is_complete } = line_commit;
             let affects_other_files = |file: &Difference| {
                 file.strip_file_name(ATTRIBUTES_FILE_NAME).is_some()
                     || (file.blob.is_none() && is_pattern_file(file))
@@ -164,6 +166,7 @@ impl Plan {
             let mut step = Step {
                 commit,
                 merge_time_s,
+                is_future,
                 is_branch_point,
                 attributes,
                 changes: Vec::new(),
@@ -226,10 +229,15 @@ impl Plan {
         diverged.map(|(id, _)| id).or_else(find_foreign)
     }
 
-    /// Returns the ids of the commits with `merge_time_s`, from the first unsaved commit on.
+    /// Returns the steps from the first unsaved commit on.
+    pub fn list_remaining_steps(&self) -> impl Iterator<Item = &Step> {
+        self.steps.iter().skip_while(|step| step.changes.iter().all(Vec::is_empty))
+    }
+
+    /// Returns the ids of the remaining commits with `merge_time_s`.
     pub fn list_merged_commits(&self) -> impl Iterator<Item = &str> {
-        let steps = self.steps.iter().skip_while(|step| step.changes.iter().all(Vec::is_empty));
-        steps.filter(|step| step.merge_time_s.is_some()).map(|step| &*step.commit.id)
+        let steps = self.list_remaining_steps().filter(|step| step.merge_time_s.is_some());
+        steps.map(|step| &*step.commit.id)
     }
 
     /// Fails if a blob that is to be saved does not have its id, which a checkout does not notice.

@@ -4,7 +4,7 @@
 //! A run that begins later cannot alter the order of an earlier one. So each run claims its tip and
 //! its merged commits, and the first claim of a commit decides which of the two it is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use deltastore_client::{Client, Result};
 use deltastore_model::GIT_BRANCH_POINT_CLAIM;
@@ -76,6 +76,25 @@ pub(super) async fn claim_merged_commits(client: &Client, plan: &Plan) -> Result
     };
     let claims = stream::iter(plan.list_merged_commits()).map(find_tip);
     claims.buffered(CONCURRENT_REQUEST_COUNT).try_concat().await
+}
+
+/// Proposes each `Step::is_future` of `plan`, because the clocks of overlapping runs can disagree about it,
+/// and adds the first proposals to `results`. Returns whether they are those of `plan`.
+pub(super) async fn claim_future_commits(
+    client: &Client,
+    plan: &Plan,
+    results: &mut HashMap<String, bool>,
+) -> Result<bool> {
+    let proposals = plan.list_remaining_steps().filter_map(|s| Some((&s.commit.id, s.is_future?)));
+    let proposals = Vec::from_iter(proposals.filter(|(id, _)| !results.contains_key(*id)));
+    let claim_result = async |&(id, is_future): &(&String, bool)| -> Result<_> {
+        let (name, proposal) = (format!("import-future-{id}"), is_future.to_string());
+        let value = client.claim_value(&plan.history.prefix, &name, Some(&proposal)).await?;
+        Ok((id.clone(), value.as_deref() == Some("true")))
+    };
+    let claims = stream::iter(&proposals).map(claim_result).buffered(CONCURRENT_REQUEST_COUNT);
+    results.extend(claims.try_collect::<Vec<_>>().await?);
+    Ok(proposals.iter().all(|(id, is_future)| results[*id] == *is_future))
 }
 
 /// Proposes the branch point of `plan`, and returns the first one that a run has proposed for `prefix`.

@@ -14,6 +14,15 @@ use crate::{
 /// An attribute of the first version of a branch that is stored as copies: the JSON of its source and
 /// revision.
 pub const BRANCH_ORIGIN_ATTRIBUTE: &str = "branch_origin";
+/// Accompanies `BRANCH_ORIGIN_ATTRIBUTE`, because a restore can give its number or its tag's name to another
+/// tree. See `format_origin_digest`.
+pub const BRANCH_DIGEST_ATTRIBUTE: &str = "branch_digest";
+
+/// Returns the value of `BRANCH_DIGEST_ATTRIBUTE`, for the `digest` of a number or the manifest of a tag. It
+/// starts with a hash of `origin`, because clients through 0.4.0 copy it into further branches.
+pub fn format_origin_digest(origin: &str, digest: impl Display) -> String {
+    format!("{:.8} {:.32}", blake3::hash(origin.as_bytes()).to_hex(), digest.to_string())
+}
 
 /// The tree from which a branch was copied. `R` is an enum with the variants `number` and `tag`.
 pub struct BranchOrigin<R> {

@@ -26,6 +26,8 @@ pub const GIT_PREFIX_ATTRIBUTE: &str = "git_prefix";
 pub const GIT_BRANCH_POINT_ATTRIBUTE: &str = "git_branch_point";
 /// The name of the claim with the commit at which the imported branch of a prefix starts.
 pub const GIT_BRANCH_POINT_CLAIM: &str = "import-branch-point";
+/// With an index, it names a part of the commit graph of an import. Every reader of the prefix may read it.
+pub const GIT_GRAPH_CLAIM_PREFIX: &str = "import-graph-";
 
 /// Returns the value of `GIT_PREFIX_ATTRIBUTE` and `GIT_BRANCH_POINT_ATTRIBUTE`.
 pub fn hash_import_prefix(prefix: &str) -> String {

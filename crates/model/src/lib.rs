@@ -31,13 +31,14 @@ mod tree_page;
 
 pub use attributes::Attributes;
 pub use branch::{
-    BRANCH_ORIGIN_ATTRIBUTE, Branch, BranchMerge, BranchOrigin, BranchRequest, NumberedBranch,
-    SourceTree, format_branch_message,
+    BRANCH_DIGEST_ATTRIBUTE, BRANCH_ORIGIN_ATTRIBUTE, Branch, BranchMerge, BranchOrigin,
+    BranchRequest, NumberedBranch, SourceTree, format_branch_message, format_origin_digest,
 };
 pub use change::{
     Change, ChangeHeader, ChangeRecord, Content, CopySource, Entry, FileHeads,
-    GIT_BRANCH_POINT_ATTRIBUTE, GIT_BRANCH_POINT_CLAIM, GIT_COMMIT_ATTRIBUTE, GIT_MERGE_ATTRIBUTE,
-    GIT_PREFIX_ATTRIBUTE, LogDirectives, MERGE_TIME_ATTRIBUTE, Stamp, Version, hash_import_prefix,
+    GIT_BRANCH_POINT_ATTRIBUTE, GIT_BRANCH_POINT_CLAIM, GIT_COMMIT_ATTRIBUTE,
+    GIT_GRAPH_CLAIM_PREFIX, GIT_MERGE_ATTRIBUTE, GIT_PREFIX_ATTRIBUTE, LogDirectives,
+    MERGE_TIME_ATTRIBUTE, Stamp, Version, hash_import_prefix,
 };
 pub use depot_log::{
     ChangeNumber, ClosedTimes, LogEntry, LogHead, LogOperation, NumberQuery, NumberedChange,

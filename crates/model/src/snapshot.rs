@@ -18,11 +18,13 @@ pub struct Snapshot {
     pub number: u64,
     /// By folded path below `directory`.
     pub older_files: BTreeMap<String, FileRevision>,
+    /// Names the imported commit whose tree this is. Of each of `older_files` it has only the newest head.
+    pub commit: Option<String>,
 }
 
 impl Snapshot {
     pub fn at_number(directory: &str, number: u64) -> Self {
-        Self { directory: directory.into(), number, older_files: BTreeMap::new() }
+        Self { directory: directory.into(), number, older_files: BTreeMap::new(), commit: None }
     }
 
     /// Returns the last number up to which it has every change.
@@ -45,7 +47,7 @@ impl Snapshot {
         };
         let keys = self.older_files.keys().chain(other.older_files.keys());
         let older_files = keys.filter_map(select_file).collect();
-        Self { directory: self.directory.clone(), number, older_files }
+        Self { directory: self.directory.clone(), number, older_files, commit: None }
     }
 }
 

@@ -1,4 +1,4 @@
-# `merge` refuses imported branches (open)
+# `merge` refused imported branches
 
 - **Found by** a model tester, on a real cluster.
 - **Symptom.** It answers "no common ancestor" in both directions, and changes nothing.
@@ -10,5 +10,5 @@
   4. The graph had only the edge between the two merged directories, so a file returned through a third line.
 
   It also still refused a branch point that stores no version, and a common commit with a `merge_time` in both lines.
-- **What a fix needs.** Stored versions do not determine git's ancestry. The import must record it, and a base must be a commit's own tree.
-- **Test.** Expected failures: the scenarios `reports/imported_branch_cannot_be_merged` and `branches/merge_refuses_imported_*`. The four scenarios `branches/merge_of_*` accept the right tree, or a refusal that changes nothing.
+- **Fix.** Stored versions do not determine git's ancestry. So [the import records it](../../decisions/imported-merges.md), and a base is a commit's own tree.
+- **Test.** `tests/system/branches/test_imported_lines.py`, `test_released_lines_merge_after_another_import`, and the seven scenarios `branches/*imported*`, which accept no refusal.

@@ -49,22 +49,30 @@ class Repository:
         assert result.returncode == 0, "the import has failed"
 
 
+def create_repository(cluster, *branches):
+    """Returns a repository whose `branches` start at the only commit of main."""
+    repository = Repository(cluster)
+    repository.commit_files("main", {"base.txt": "base\n"})
+    for name in branches:
+        repository.run_git("branch", name)
+    return repository
+
+
 def check_merges(workspace, sources, expected):
-    """Returns whether merging `sources` stores the tree `expected`, or is refused without any change."""
-    for source in sources:
-        assert workspace.cluster.wait_for_convergence(), "the cluster did not converge"
-        workspace.require_command("sync")
-        get_state = lambda: (
-            harness.read_tree(workspace.root),
-            workspace.run_command("status").stdout,
-            workspace.list_change_numbers(),
-        )
-        previous_state, result = get_state(), workspace.run_command("merge", source)
-        if result.returncode != 0:
-            is_refused = "no common ancestor" in result.stderr
-            state = get_state()
-            return report_result(previous_state, state, is_refused and state == previous_state)
-        workspace.require_command("save", "-m", "Merge")
-    clone = Workspace.create_clone(workspace.cluster, workspace.prefix, "result")
+    """Returns whether merging `sources` stores the tree `expected`."""
+    statuses = {workspace.merge_branch(source) for source in sources}
+    clone = Workspace.create_clone(workspace.cluster, workspace.prefix, f"{workspace.root.name}-2")
     actual = harness.read_tree(clone.root)
-    return report_result(expected, actual, actual == expected)
+    return report_result(expected, f"{statuses=} {actual}", (statuses, actual) == ({0}, expected))
+
+
+def check_git_merges(repository, destination, *sources, depot="game"):
+    """Imports the lines, and returns whether merging `sources` into `destination` stores git's tree."""
+    repository.import_lines(depot, *sorted({destination, *sources} - {"main"}))
+    repository.run_git("checkout", "--detach", destination)
+    for source in sources:
+        repository.merge_branch(source, "HEAD")
+    prefix = f"{depot}/{destination}"
+    workspace = Workspace.create_clone(repository.cluster, prefix, f"{depot}-{destination}")
+    prefixes = [f"{depot}/{source}" for source in sources]
+    return check_merges(workspace, prefixes, harness.read_tree(repository.root))

@@ -1,4 +1,4 @@
-"""R4: `merge` of imported lines gives the right tree, or is refused and changes nothing.
+"""R4: `merge` of imported lines keeps the saves that only one of them has.
 
 Trigger: main is mirrored from git. A user saves in game/main, git gets another commit on main, the feature
 branch merges main in git, and the import runs again. The tree of game/main at the common commit has the user's

@@ -67,3 +67,18 @@ async def test_crossed_merges_cost_linear_bytes(tmp_path):
                 await run_cli(proxy, "merge", "game/0", "--dry-run", **options)
         # The second has three times the merges.
         assert byte_counts[1] < 3.3 * byte_counts[0]
+
+
+async def test_changes_in_a_tag_are_merged_into_its_branch(tmp_path):
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+        await client.save_file("game/main/first", b"1")
+        main = await clone_workspace(client, tmp_path / "main", prefix="game/main")
+        for name in ("a", "b"):
+            await client.save_file(f"game/main/missed-{name}", b"2", message=f"Missed {name}")
+            await main.save_files({f"tagged-{name}": b"3"})
+        await main.run_command("tag", "create", "game/1.0")
+        await run_cli(client, "branch", "create", "game/main", "game/release", "--tag", "game/1.0")
+        arguments = ("changes", "game/main", "--unmerged-into", "game/release", "-n", "2")
+        changes = (await run_cli(client, *arguments))["changes"]
+        assert [change["message"] for change in changes] == ["Missed b", "Missed a"]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::Args;
 use deltastore_client::{
     BranchPoint, ChangeDetails, ChangeDocument, ChangeSelector, ChangesQuery, Client, Error,
-    FileDifference, ignore_error, normalize_prefix,
+    FileDifference, UnmergedChanges, ignore_error, normalize_prefix,
 };
 use deltastore_model::api::{PAGE_ENTRY_COUNT_DEFAULT, TreeVersion};
 use deltastore_model::{ErrorCode, FilePath, Origin};
@@ -88,11 +88,14 @@ async fn print_pages(
     context: &Context,
     client: &Client,
     mut query: ChangesQuery,
+    unmerged: Option<UnmergedChanges>,
 ) -> anyhow::Result<()> {
     let (mut remaining_count, mut changes) = (query.limit.unwrap_or(usize::MAX), Vec::new());
     while remaining_count > 0 {
         query.limit = Some(remaining_count.min(PAGE_ENTRY_COUNT_DEFAULT));
-        let page = client.get_changes_page(&query).await?;
+        let mut page = client.get_changes_page(&query).await?;
+        page.changes
+            .retain(|change| !unmerged.as_ref().is_some_and(|u| u.is_merged(change.number)));
         if page.is_numbering_behind {
             print_warning(&format!(
                 "changes after number={} may be saved but have no number yet, so they are not \
@@ -180,7 +183,7 @@ async fn follow_changes(
 }
 
 /// Selects the changes of the first of `prefixes` that the second has not merged.
-async fn select_unmerged(client: &Client, prefixes: [&str; 2]) -> anyhow::Result<ChangesQuery> {
+async fn select_unmerged(client: &Client, prefixes: [&str; 2]) -> anyhow::Result<UnmergedChanges> {
     let find_point = async |prefix: &str| {
         let directory = normalize_prefix(prefix)?;
         check_path(client, &directory).await?;
@@ -235,11 +238,13 @@ pub fn run_changes(arguments: ChangesArguments, context: &Context) -> anyhow::Re
         if is_named {
             check_path(&client, &query.prefix).await?;
         }
-        if let Some(destination) = unmerged_into {
-            let unmerged = select_unmerged(&client, [&query.prefix, &destination]).await?;
-            (query.after, query.before) = (query.after.max(unmerged.after), unmerged.before);
-        }
-        print_pages(context, &client, query).await
+        let Some(destination) = unmerged_into else {
+            return print_pages(context, &client, query, None).await;
+        };
+        let unmerged = select_unmerged(&client, [&query.prefix, &destination]).await?;
+        (query.after, query.before) =
+            (query.after.max(unmerged.query.after), unmerged.query.before);
+        print_pages(context, &client, query, Some(unmerged)).await
     })
 }
 

@@ -8,9 +8,9 @@ use std::collections::{HashMap, HashSet};
 
 use deltastore_model::api::{ChangeFilesQuery, ChangeFilesReply, TagEntry, TreeQuery, TreeReply};
 use deltastore_model::{
-    BRANCH_ORIGIN_ATTRIBUTE, BranchOrigin, ContentHash, CopySource, ErrorCode, FilePath,
-    NestedPathFinder, OperationMark, fold_path, format_branch_message, has_conflict,
-    is_operation_attribute,
+    BRANCH_DIGEST_ATTRIBUTE, BRANCH_ORIGIN_ATTRIBUTE, BranchOrigin, ContentHash, CopySource,
+    ErrorCode, FilePath, NestedPathFinder, OperationMark, fold_path, format_branch_message,
+    format_origin_digest, has_conflict, is_operation_attribute,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -144,24 +144,26 @@ impl CopiedBranch<'_> {
         ))
     }
 
-    async fn list_source_files(&self, revision: &Revision) -> Result<Vec<TagEntry>> {
+    /// Also returns the digest of the number, or the manifest of the tag.
+    async fn list_source_files(&self, revision: &Revision) -> Result<(Vec<TagEntry>, String)> {
         let (client, source) = (self.client, &self.source);
-        let (mut files, is_partial) = match *revision {
+        let (mut files, is_partial, digest) = match *revision {
             Revision::Tag(ref name) => {
                 let tag = client.get_tag_under(name, source).await?;
                 check_tag_coverage(&tag, source)?;
-                (tag.entries, tag.hidden_count > 0)
+                (tag.entries, tag.hidden_count > 0, tag.tag.manifest.to_string())
             }
             Revision::Number(number) => {
                 let incomplete = client.find_incomplete_change(source, number).await?;
                 if let Some(operation) = incomplete.and_then(|mut tree| tree.operations.pop()) {
                     return Err(Error::NeedsDecision(operation.to_string()));
                 }
+                let digest = client.get_position(source, number).await?.digest;
                 let query = TreeQuery { prefix: source.clone(), ..TreeQuery::default() };
                 let empty_tree: TreeReply = client.query_depot("/v1/tree", source, &query).await?;
                 let files = client.get_tree(source, number, false).await?.into_iter();
                 let files = files.filter_map(|file| self.select_head(file).transpose());
-                (files.collect::<Result<_>>()?, empty_tree.is_partial)
+                (files.collect::<Result<_>>()?, empty_tree.is_partial, digest)
             }
         };
         if is_partial {
@@ -177,14 +179,16 @@ impl CopiedBranch<'_> {
         let keys =
             HashSet::<_>::from_iter(nested_paths.colliding_paths.iter().map(FilePath::get_folded));
         files.retain(|file| !keys.contains(file.path.get_folded()));
-        Ok(files)
+        Ok((files, digest))
     }
 
     /// With `checks_policies`, it fails if a submit policy would refuse any change of the branch.
     async fn plan_entries(&self, revision: &Revision, checks_policies: bool) -> Result<Plan> {
         let plan_entry = |TagEntry { path, id, mut attributes, .. }| {
-            attributes
-                .retain(|name, _| name != BRANCH_ORIGIN_ATTRIBUTE && !is_operation_attribute(name));
+            attributes.retain(|name, _| {
+                ![BRANCH_ORIGIN_ATTRIBUTE, BRANCH_DIGEST_ATTRIBUTE].contains(&name.as_str())
+                    && !is_operation_attribute(name)
+            });
             Ok(SaveEntry {
                 path: self.convert_source_path(&path)?,
                 parents: Vec::new(),
@@ -193,14 +197,18 @@ impl CopiedBranch<'_> {
                 origin: None,
             })
         };
-        let mut files = self.list_source_files(revision).await?;
+        let (mut files, digest) = self.list_source_files(revision).await?;
         let purged_paths = files.extract_if(.., |file| file.purged).map(|file| file.path).collect();
         let sizes = Vec::from_iter(files.iter().map(|file| file.size));
         let mut entries = files.into_iter().map(plan_entry).collect::<Result<Vec<_>>>()?;
         let Some(first) = entries.first_mut() else {
             return refuse_request(format!("source={:?} has no file at {revision}", self.source));
         };
-        first.attributes.insert(BRANCH_ORIGIN_ATTRIBUTE.into(), self.format_origin(revision));
+        let origin = self.format_origin(revision);
+        first
+            .attributes
+            .insert(BRANCH_DIGEST_ATTRIBUTE.into(), format_origin_digest(&origin, digest));
+        first.attributes.insert(BRANCH_ORIGIN_ATTRIBUTE.into(), origin);
         if checks_policies {
             let policies = self.client.fetch_policies(&self.destination).await?;
             let paths = entries.iter().map(|entry| &entry.path);

@@ -1,11 +1,13 @@
 //! The trees from which branches descend, as an acyclic graph, and the common ancestors of its nodes.
 
-use std::collections::{BTreeMap, BinaryHeap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use deltastore_model::api::AncestryEdgeDocument;
 use deltastore_model::{Snapshot, fold_path};
 
 use super::BranchPoint;
+use super::imported_lines::ImportedLine;
 use super::tag_trees::TagTree;
 
 pub type NodeIndex = usize;
@@ -18,7 +20,8 @@ pub const SIDE_FLAGS: [u8; 2] = [1, 2];
 const COMMON_FLAGS: u8 = 3;
 const STALE_FLAG: u8 = 4;
 
-/// The tree of a tag, or that of a directory at a number which an edge or a caller names.
+/// The tree of a tag or of an imported commit, or that of a directory at a number which an edge, a commit
+/// or a caller names.
 #[derive(Debug)]
 pub struct Node {
     pub tree: Snapshot,
@@ -30,7 +33,7 @@ pub struct Node {
     /// The branch or merge that has made this tree, and the node of its source.
     pub edge: Option<(AncestryEdgeDocument, NodeIndex)>,
     /// The tags that this tree is the first to contain. For a tag, the sources of the merges that it has
-    /// after `previous`.
+    /// after `previous`. Also the commits that an imported line first has here, or the parents of a commit.
     pub other_parents: Vec<NodeIndex>,
     /// It exceeds those of the parents.
     generation: usize,
@@ -57,6 +60,11 @@ pub struct Graph {
     pub nodes: Vec<Node>,
     /// By folded directory and number, the nodes that are no tags.
     chains: BTreeMap<String, BTreeMap<u64, NodeIndex>>,
+    /// By `ImportedLine::format_node_name`, the nodes of commits. Their trees have no directory until a
+    /// base needs them.
+    pub commits: HashMap<String, NodeIndex>,
+    /// The `TagTree::missing_numbers` of each node of a tag.
+    missing_numbers: HashMap<NodeIndex, BTreeSet<u64>>,
 }
 
 impl Graph {
@@ -82,16 +90,93 @@ impl Graph {
         for index in tag_indexes.values() {
             graph.add_tag_parent(*index);
         }
-        for chain in graph.chains.values() {
-            for (previous, index) in chain.values().zip(chain.values().skip(1)) {
-                graph.nodes[*index].previous = Some(*previous);
-            }
-        }
+        graph.link_chains();
         for (id, index) in tag_indexes {
             graph.add_tag_merges(index, &tags[id]);
+            graph.missing_numbers.insert(index, tags[id].missing_numbers.clone());
         }
         graph.assign_generations();
         graph
+    }
+
+    fn link_chains(&mut self) {
+        for chain in self.chains.values() {
+            for (previous, index) in chain.values().zip(chain.values().skip(1)) {
+                self.nodes[*index].previous = Some(*previous);
+            }
+        }
+    }
+
+    /// Returns the last tree of each directory that no branch has created.
+    pub fn list_origins(&self) -> Vec<BranchPoint> {
+        let chains = self.chains.iter().filter(|(key, _)| self.find_branch(key).is_none());
+        let trees = chains.filter_map(|(_, c)| Some(&self.nodes[*c.values().next_back()?].tree));
+        trees.map(|t| BranchPoint { directory: t.directory.clone(), number: t.number }).collect()
+    }
+
+    /// Adds the commits of `lines`, and makes each a parent of the first tree of a line that has it.
+    /// Returns false if some ancestry is unknown: a parent is not recorded, or a tag has a part of a line.
+    pub fn add_commits(&mut self, lines: &[ImportedLine]) -> bool {
+        let mut is_complete = true;
+        for line in lines {
+            let directory = line.format_directory();
+            let key = fold_path(&directory);
+            let tags = self.nodes.iter().filter(|node| node.is_tag && node.key == key);
+            let tag_ranges = Vec::from_iter(tags.map(|node| self.get_tag_range(node)));
+            for (commit, position) in line.graph.commits.iter().zip(&line.positions) {
+                let name = line.format_node_name(&commit.id);
+                let index = *self.commits.entry(name.clone()).or_insert(self.nodes.len());
+                if index == self.nodes.len() {
+                    self.add_node(
+                        Snapshot { commit: Some(name), ..Snapshot::at_number("", 0) },
+                        false,
+                    );
+                }
+                if let Some(position) = position {
+                    is_complete &= !tag_ranges.iter().any(|range| range.contains(position));
+                    let child = self.add_point(&directory, *position);
+                    self.nodes[child].other_parents.push(index);
+                }
+            }
+        }
+        for line in lines {
+            for commit in &line.graph.commits {
+                let find_commit =
+                    |id: &String| self.commits.get(&line.format_node_name(id)).copied();
+                let parents = Vec::from_iter(commit.parents.iter().filter_map(find_commit));
+                is_complete &= parents.len() == commit.parents.len();
+                self.nodes[self.commits[&line.format_node_name(&commit.id)]].other_parents =
+                    parents;
+            }
+        }
+        self.link_chains();
+        self.nodes.iter_mut().for_each(|node| node.generation = 0);
+        self.assign_generations();
+        is_complete
+    }
+
+    /// Returns the numbers of which the tag of `node` has only some changes.
+    fn get_tag_range(&self, node: &Node) -> RangeInclusive<u64> {
+        node.previous.map_or(0, |index| self.nodes[index].tree.number) + 1..=node.tree.number
+    }
+
+    /// Returns the numbers of the folded directory `key` whose changes the tags among `indexes` have.
+    pub fn list_tagged_ranges(
+        &self,
+        indexes: &HashSet<NodeIndex>,
+        key: &str,
+    ) -> Vec<RangeInclusive<u64>> {
+        let mut ranges = Vec::new();
+        for (index, missing_numbers) in &self.missing_numbers {
+            if indexes.contains(index) && self.nodes[*index].key == key {
+                let (mut start, end) = self.get_tag_range(&self.nodes[*index]).into_inner();
+                for &number in missing_numbers.range(start..).take_while(|number| **number <= end) {
+                    ranges.push(std::mem::replace(&mut start, number + 1)..=number - 1);
+                }
+                ranges.push(start..=end);
+            }
+        }
+        ranges
     }
 
     fn add_node(&mut self, tree: Snapshot, is_tag: bool) -> NodeIndex {

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltastore_model::api::{
     AncestryEdgeDocument, AncestryQuery, AncestryReply, SubdirectoryMergeDocument,
 };
-use deltastore_model::{BaseStep, ErrorCode, fold_path};
+use deltastore_model::{BaseStep, ErrorCode, Snapshot, fold_path};
 use futures::future::try_join_all;
 
+use super::UnmergedChanges;
 use super::graph::{Graph, NodeIndex, TagTrees};
+use super::imported_lines::ImportedLine;
 use crate::{ChangesQuery, Client, Error, Result, ignore_error};
 
 /// The tree of a directory at a number of its depot.
@@ -37,6 +39,10 @@ pub struct MergeGraph {
     /// Whether the token may not read something that only one side has, and that may change the base.
     has_hidden_parts: bool,
     has_copies: bool,
+    /// Those of `graph`, if it has several directories that no branch has created.
+    imported_lines: Vec<ImportedLine>,
+    /// Whether `Graph::add_commits` has found ancestry that is unknown.
+    has_unknown_commits: bool,
 }
 
 impl FromIterator<AncestryEdgeDocument> for MergeGraph {
@@ -84,6 +90,14 @@ impl MergeGraph {
                            whole; ask someone who may to merge";
             return Err(ErrorCode::Forbidden.with_message(message).into());
         }
+        let is_unknown =
+            |step: &BaseStep| matches!(step, BaseStep::Saved(t) if t.directory.is_empty());
+        if self.has_unknown_commits || plan.values().flatten().any(is_unknown) {
+            let message = "nothing was merged, because the base depends on a commit that neither \
+                           imported line has, or on a tag that differs from every imported tree; \
+                           merge in git and import again, or run `deltastore cherry-pick`";
+            return Err(Error::NeedsDecision(message.into()));
+        }
         Ok(plan)
     }
 
@@ -112,6 +126,15 @@ impl MergeGraph {
         edge.is_some_and(|(edge, _)| edge.number == number && !edge.is_branch)
     }
 
+    fn find_imported_line(&self, key: &str) -> Option<&ImportedLine> {
+        self.imported_lines.iter().find(|line| fold_path(&line.format_directory()) == key)
+    }
+
+    /// Returns whether `directory` is the prefix of an import whose commits are in this graph.
+    pub fn is_imported_line(&self, directory: &str) -> bool {
+        self.find_imported_line(&fold_path(directory)).is_some_and(|l| l.subdirectory.is_empty())
+    }
+
     /// Returns whether a branch was stored as copies, and so has other file ids than its source.
     pub fn has_copies(&self) -> bool {
         self.has_copies
@@ -125,18 +148,29 @@ impl MergeGraph {
         paths.flatten().collect()
     }
 
-    /// Selects the changes of `source` after the last number that `destination` contains wholly. The
-    /// creation of a branch counts only if `destination` lacks what it inherits.
-    pub fn select_unmerged(&self, source: &BranchPoint, destination: &BranchPoint) -> ChangesQuery {
+    /// Selects the changes of `source` that `destination` lacks. The creation of a branch counts only if
+    /// `destination` lacks what it inherits.
+    pub fn select_unmerged(
+        &self,
+        source: &BranchPoint,
+        destination: &BranchPoint,
+    ) -> UnmergedChanges {
         let ancestors = self.graph.collect_ancestors(&self.graph.find_side(destination));
         let key = fold_path(&source.directory);
         let branch = self.graph.find_branch(&key).filter(|(_, index)| ancestors.contains(index));
-        ChangesQuery {
+        let mut merged_ranges = self.graph.list_tagged_ranges(&ancestors, &key);
+        if let Some(line) = self.find_imported_line(&key) {
+            merged_ranges.extend(line.list_number_ranges(|id| {
+                ancestors.contains(&self.graph.commits[&line.format_node_name(id)])
+            }));
+        }
+        let query = ChangesQuery {
             prefix: source.directory.clone(),
             after: self.graph.find_last_number(&ancestors, &key).or(branch.map(|b| b.0.number)),
             before: Some(source.number + 1),
             ..ChangesQuery::default()
-        }
+        };
+        UnmergedChanges::new(query, merged_ranges)
     }
 }
 
@@ -221,6 +255,43 @@ impl Client {
         Ok(ancestry)
     }
 
+    /// Returns the imported lines among the origins of `graph`, and their main lines. The branches of a
+    /// single origin need none.
+    async fn load_imported_lines(&self, graph: &Graph) -> Result<Vec<ImportedLine>> {
+        let origins = graph.list_origins();
+        if origins.len() < 2 {
+            return Ok(Vec::new());
+        }
+        let hidden_edge = graph.list_all_edges().find(|edge| {
+            edge.is_source_hidden && origins.iter().any(|origin| origin.directory == edge.source)
+        });
+        if hidden_edge.is_some() {
+            return Err(ErrorCode::Forbidden.with_message("an origin is hidden").into());
+        }
+        let lines = try_join_all(origins.iter().map(|origin| self.find_imported_line(origin)));
+        let mut lines = Vec::from_iter(lines.await?.into_iter().flatten());
+        self.add_main_lines(&mut lines).await?;
+        Ok(lines)
+    }
+
+    /// Gives their trees to the commits that the base of `points` needs.
+    async fn load_base_commits(
+        &self,
+        graph: &mut Graph,
+        lines: &[ImportedLine],
+        points: [&BranchPoint; 2],
+    ) -> Result<()> {
+        let [left, right] = points.map(|point| graph.find_side(point));
+        for step in graph.plan_base([&left, &right]) {
+            if let BaseStep::Saved(Snapshot { commit: Some(name), .. }) = step
+                && let Some(tree) = self.load_commit_tree(lines, &name).await?
+            {
+                graph.nodes[graph.commits[&name]].tree = tree;
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the graph behind those of `points` that the token may read whole. In the graph of a single
     /// point, a tag stands for the tree of its number.
     pub async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph> {
@@ -229,7 +300,20 @@ impl Client {
         while let Some(key) = pending.pop_first() {
             let points = Vec::from_iter(points.iter().map(|point| point.join_directory(&key)));
             let ancestry = self.fetch_ancestry(&points).await?;
-            let (graph, subdirectories) = ancestry.build_graph(&points);
+            let (mut graph, subdirectories) = ancestry.build_graph(&points);
+            if let [left, right] = &points[..] {
+                let lines = Box::pin(self.load_imported_lines(&graph)).await;
+                let lines = ignore_error(lines, ErrorCode::Forbidden)?;
+                merged.has_hidden_parts |= lines.is_none();
+                if let Some(lines) = lines.filter(|lines| !lines.is_empty()) {
+                    merged.has_unknown_commits |= !graph.add_commits(&lines);
+                    Box::pin(self.load_base_commits(&mut graph, &lines, [left, right])).await?;
+                    merged.has_copies = true;
+                    if key.is_empty() {
+                        merged.imported_lines = lines;
+                    }
+                }
+            }
             merged.has_copies |= ancestry.has_copies;
             merged.has_hidden_parts |= subdirectories.contains(&None);
             pending

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use deltastore_cluster::{EntryRequest, EntrySource, Node};
 use deltastore_model::api::{ClaimReply, ClaimRequest};
 use deltastore_model::{
-    ChangeHeader, ContentHash, Entry, FilePath, IdempotencyKey, NumberQuery, PathPrefix, Result,
+    ChangeHeader, ContentHash, Entry, FilePath, GIT_GRAPH_CLAIM_PREFIX, IdempotencyKey,
+    NumberQuery, PathPrefix, Result,
 };
 
 use super::shelves::find_shelved_versions;
@@ -63,10 +64,14 @@ async fn check_unshelved(node: &Node, path: &FilePath) -> Result<()> {
 }
 
 pub async fn claim_value(call: &mut Call) -> HandlerResult {
-    call.principal.check_write_any()?;
     let request: ClaimRequest = call.read_json(BODY_BYTES_MAX).await?;
     let (node, prefix) = (&call.service.node, PathPrefix::parse(&request.prefix)?);
-    call.principal.check_write_all(&prefix)?;
+    if request.value.is_none() && request.name.starts_with(GIT_GRAPH_CLAIM_PREFIX) {
+        call.principal.check_read_all(&prefix)?;
+    } else {
+        call.principal.check_write_any()?;
+        call.principal.check_write_all(&prefix)?;
+    }
     if request.prefix.is_empty()
         && call.principal.check_admin().is_ok()
         && let Some(Ok(path)) = request.name.strip_prefix(PURGE_CLAIM_PREFIX).map(FilePath::parse)

@@ -59,9 +59,11 @@ fn check_relation(graph: &MergeGraph, points: [&BranchPoint; 2]) -> Result<()> {
     let branches =
         Vec::from_iter([source, destination].map(|d| graph.find_branch(d)).into_iter().flatten());
     let problem = if !graph.has_common_ancestor(points) {
-        "have no common ancestor; `deltastore branch list` shows the branches, and `deltastore \
-         cherry-pick` applies single changes"
-    } else if branches.iter().all(|branch| branch.is_nested) {
+        "have no common ancestor; `deltastore branch list` shows the branches, `deltastore import \
+         git --branch` relates imported lines, and `deltastore cherry-pick` applies single changes"
+    } else if branches.iter().all(|branch| branch.is_nested)
+        && !(graph.is_imported_line(source) || graph.is_imported_line(destination))
+    {
         "are only parts of branches; merge in a workspace of the whole branch, which `deltastore \
          clone --include` can keep small"
     } else {
@@ -79,9 +81,11 @@ async fn has_own_changes(
     graph: &MergeGraph,
     [source, destination]: [&BranchPoint; 2],
 ) -> Result<bool> {
-    let query = ChangesQuery { limit: Some(100), ..graph.select_unmerged(source, destination) };
-    let changes = depot.cluster.find_changes(query).await?;
-    Ok(changes.iter().any(|change| !graph.is_merge(&source.directory, change.number)))
+    let unmerged = graph.select_unmerged(source, destination);
+    let query = ChangesQuery { limit: Some(100), ..unmerged.query.clone() };
+    let mut numbers = depot.cluster.find_changes(query).await?.into_iter().map(|c| c.number);
+    Ok(numbers
+        .any(|number| !unmerged.is_merged(number) && !graph.is_merge(&source.directory, number)))
 }
 
 /// Gives each of `triples` its working file, which must have the value of the saved one.
@@ -273,6 +277,7 @@ pub async fn merge_branch(
             });
         }
         plan.update.put_setting(setting::PENDING_MERGE, &merge);
+        plan.update.put_setting(setting::MERGE_DESTINATION, &own_position);
         let edit = execute_merge(workspace, depot, plan, added_paths).await?;
         finish_writes(workspace, &mut merge, &edit)?;
         edit

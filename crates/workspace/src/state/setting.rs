@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use deltastore_client::Result;
+use deltastore_model::api::DepotPosition;
 use deltastore_model::{ChangeId, Content, VersionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -103,6 +104,8 @@ pub const UNFINISHED_SAVES: Setting<Vec<(String, Selection)>> = Setting::new("\0
 pub const PENDING_CHECKS: Setting<PendingChecks> = Setting::new("\0pending_checks");
 pub const PENDING_LOCK: Setting<PendingLock> = Setting::new("\0pending_lock");
 pub const PENDING_MERGE: Setting<PendingMerge> = Setting::new("\0pending_merge");
+/// The tree of the workspace's branch on which `PENDING_MERGE` was decided.
+pub const MERGE_DESTINATION: Setting<DepotPosition> = Setting::new("\0merge_destination");
 /// By key, the records that `PENDING_WRITES` have replaced in advance.
 pub const PENDING_REPLACEMENTS: Setting<Vec<(String, Replacement)>> =
     Setting::new("\0pending_replacements");

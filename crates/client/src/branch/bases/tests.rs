@@ -57,7 +57,7 @@ fn plan_steps(edges: &[impl AsRef<str>], sides: [&str; 2]) -> Vec<BaseStep> {
 fn format_step(steps: &[BaseStep], index: usize) -> String {
     match &steps[index] {
         BaseStep::Empty => "empty".into(),
-        BaseStep::Saved(Snapshot { directory, number, older_files }) => {
+        BaseStep::Saved(Snapshot { directory, number, older_files, .. }) => {
             let files = older_files.iter().map(|(key, file)| format!("-{key}{}", file.number));
             format!("{}{number}{}", &directory[..1], String::from_iter(files))
         }

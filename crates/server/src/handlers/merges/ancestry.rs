@@ -9,8 +9,8 @@ use deltastore_model::api::{
     AncestryEdgeDocument, AncestryQuery, AncestryReply, SubdirectoryMergeDocument,
 };
 use deltastore_model::{
-    BRANCH_ORIGIN_ATTRIBUTE, BranchOrigin, ChangeNumber, ErrorCode, FilePath, NumberQuery, PathSet,
-    Result, SourceTree,
+    BRANCH_DIGEST_ATTRIBUTE, BRANCH_ORIGIN_ATTRIBUTE, BranchOrigin, ChangeNumber, ContentHash,
+    ErrorCode, FilePath, NumberQuery, PathSet, Result, SourceTree, format_origin_digest,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
@@ -39,20 +39,22 @@ struct CopiedBranch {
     tag: Option<String>,
 }
 
-/// Returns the number that `revision` starts from, and its tag unless that equals this tree.
+/// Returns the number that `revision` starts from, its tag unless that equals this tree, and the manifest of
+/// any tag.
 async fn resolve_revision(
     node: &Arc<Node>,
     revision: Revision,
-) -> Result<(NumberQuery, Option<String>)> {
+) -> Result<(NumberQuery, Option<String>, Option<ContentHash>)> {
     let name = match revision {
-        Revision::Number(number) => return Ok((NumberQuery::Number(number), None)),
+        Revision::Number(number) => return Ok((NumberQuery::Number(number), None, None)),
         Revision::Tag(name) => name,
     };
     let tag = TagName::parse(&name)?.find_owner(node).await?.to_document();
-    Ok(match tag.number {
+    let (query, name) = match tag.number {
         Some(number) => (NumberQuery::Number(number), (tag.difference_count > 0).then_some(name)),
         None => (NumberQuery::Time(tag.time.as_microsecond()), Some(name)),
-    })
+    };
+    Ok((query, name, Some(tag.manifest)))
 }
 
 /// Returns the branch that the first change of `directory` up to `last_number` has begun there.
@@ -65,8 +67,8 @@ async fn find_copied_branch(
     let Some((change, entry)) = find_first_entry(node, &prefix, last_number).await? else {
         return Ok(None);
     };
-    let origin =
-        entry.attributes.get(BRANCH_ORIGIN_ATTRIBUTE).and_then(BranchOrigin::<Revision>::parse);
+    let origin_text = entry.attributes.get(BRANCH_ORIGIN_ATTRIBUTE).unwrap_or_default();
+    let origin = BranchOrigin::<Revision>::parse(origin_text);
     let Some(origin) = origin.filter(|o| o.matches_message(&change.message, prefix.as_str()))
     else {
         return Ok(None);
@@ -80,14 +82,22 @@ async fn find_copied_branch(
     };
     let depot = source.get_directory_depot();
     let find_source = async {
-        let (query, tag) = resolve_revision(node, origin.revision).await?;
-        Result::Ok((node.find_numbered_change(depot, query).await?, tag))
+        let (query, tag, manifest) = resolve_revision(node, origin.revision).await?;
+        Result::Ok((node.find_numbered_change(depot, query).await?, tag, manifest))
     };
-    let (numbered, tag) = match find_source.await {
+    let (numbered, tag, manifest) = match find_source.await {
         // A restore has lost it, as it can lose the source of a merge.
         Err(error) if error.code == ErrorCode::NotFound => return Ok(None),
         result => result?,
     };
+    let digest = manifest.map_or(numbered.digest.to_string(), |hash| hash.to_string());
+    let is_replaced = entry.attributes.get(BRANCH_DIGEST_ATTRIBUTE).is_some_and(|value| {
+        value.starts_with(&format_origin_digest(origin_text, ""))
+            && value != format_origin_digest(origin_text, digest)
+    });
+    if is_replaced {
+        return Ok(None);
+    }
     let source = SourceTree { directory: source, number: numbered.number, digest: numbered.digest };
     let edge = AncestryEdge::create_branch(directory.clone(), change.number, source, true);
     Ok(Some(CopiedBranch { edge, tag }))

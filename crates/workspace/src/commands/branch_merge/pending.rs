@@ -5,9 +5,9 @@
 
 use std::collections::HashSet;
 
-use deltastore_client::{BranchPoint, Error, Result, SavedVersion};
-use deltastore_model::api::MergeRequest;
-use deltastore_model::fold_path;
+use deltastore_client::{BranchPoint, Error, Result, SavedVersion, ignore_error};
+use deltastore_model::api::{DepotPosition, MergeRequest};
+use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::branch_merge::decisions::{create_sides, decide_overlaps};
 use crate::commands::gate::{Command, admit_command, refuse_partial_merge};
@@ -196,7 +196,10 @@ pub async fn resolve_merged_files(
         source_key.into_iter().chain([fold_path(path)]).any(|key| selection.contains(&key))
     };
     let mut conflicts = Vec::from_iter(merge.conflicts.extract_if(.., is_selected));
+    // Only its own path leaves a file without a conflict out of the merge.
+    let has_conflict = |key| conflicts.iter().any(|c| c.our_key.as_deref() == Some(key));
     let keys = merge.files.keys().map(String::as_str).filter(|key| selection.contains(key));
+    let keys = keys.filter(|key| selection.names_path(key) || has_conflict(key));
     let mut reverted = observe_keys(workspace, keys)?;
     reverted.retain(|working| !has_arrived(&merge.files[&working.key], working));
     if conflicts.is_empty() && reverted.is_empty() {
@@ -314,17 +317,44 @@ pub async fn describe_overtaken_merge(
     ))
 }
 
-/// Fails if another merge into the destination has replaced the base of `request`. Returns `request` for
-/// the present tree.
-async fn confirm_bases(depot: &Depot<'_>, request: &MergeRequest) -> Result<MergeRequest> {
-    let number = depot.cluster.get_current_position(&request.destination).await?.number;
-    if !is_overtaken(depot, request, number).await? {
-        return Ok(MergeRequest { destination_number: Some(number), ..request.clone() });
+/// Returns whether a restore has lost the tree on which `request` was decided. `current` is the present one.
+async fn is_destination_lost(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    request: &MergeRequest,
+    current: &DepotPosition,
+) -> Result<bool> {
+    // Release 0.4.0 does not record the digest.
+    let known = workspace.state.get_setting(setting::MERGE_DESTINATION)?;
+    match known.filter(|known| Some(known.number) == request.destination_number) {
+        Some(known) if known.number < current.number => {
+            let stored =
+                depot.cluster.get_position(&request.destination, known.number.into()).await;
+            Ok(ignore_error(stored, ErrorCode::NotFound)? != Some(known))
+        }
+        Some(known) => Ok(known != *current),
+        None => Ok(request.destination_number > Some(current.number)),
     }
+}
+
+/// Fails if another merge into the destination has replaced the base of `request`, or a restore its
+/// destination. Returns `request` for the present tree.
+async fn confirm_bases(
+    workspace: &Workspace,
+    depot: &Depot<'_>,
+    request: &MergeRequest,
+) -> Result<MergeRequest> {
+    let current = depot.cluster.get_current_position(&request.destination).await?;
+    let cause = if is_destination_lost(workspace, depot, request, &current).await? {
+        format!("a restore has lost changes of destination={:?}", request.destination)
+    } else if is_overtaken(depot, request, current.number).await? {
+        format!("someone has merged changes of source={:?}", request.source)
+    } else {
+        return Ok(MergeRequest { destination_number: Some(current.number), ..request.clone() });
+    };
     Err(Error::NeedsDecision(format!(
-        "nothing was saved, because someone has merged changes of source={:?} since this merge; run \
-         `deltastore merge --abort`, `deltastore sync` and {}",
-        request.source,
+        "nothing was saved, because {cause} since this merge; run `deltastore merge --abort`, \
+         `deltastore sync` and {}",
         format_command(request)
     )))
 }
@@ -382,7 +412,7 @@ pub async fn check_pending_merge(
     if report.is_refused() {
         Ok(None)
     } else {
-        confirm_bases(depot, &merge.request).await.map(Some)
+        confirm_bases(workspace, depot, &merge.request).await.map(Some)
     }
 }
 

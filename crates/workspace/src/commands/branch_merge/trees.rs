@@ -223,8 +223,12 @@ async fn open_tree(depot: &Depot<'_>, snapshot: &Snapshot) -> Result<Tree> {
             Ok(name) => cluster.open_tree(directory, &TreeSelector::Tag(name.clone())).await?,
             Err(number) => Tree::at_number(directory, number),
         };
-        let files = cluster.get_tree_files(&source, &paths).await?.into_iter();
-        tree.overrides.extend(files.map(|file| (file.path.get_folded().into(), file)));
+        for mut file in cluster.get_tree_files(&source, &paths).await? {
+            if snapshot.commit.is_some() {
+                file.heads = Vec::from_iter(file.heads.pop());
+            }
+            tree.overrides.insert(file.path.get_folded().into(), file);
+        }
     }
     Ok(tree)
 }
