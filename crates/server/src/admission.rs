@@ -8,6 +8,7 @@
 
 mod backlog;
 mod budget;
+mod claims;
 mod head_meter;
 mod pending;
 
@@ -25,6 +26,7 @@ use crate::config::Limits;
 use backlog::{Backlog, ProbeHistory};
 use budget::Budget;
 pub use budget::create_overload_error;
+use claims::Claims;
 pub use head_meter::{HeadLength, HeadMeter};
 use pending::PendingCeiling;
 
@@ -73,6 +75,7 @@ pub struct Admission {
     /// By the hash of the user or address.
     accounts: RwLock<HashMap<u64, Arc<Account>>>,
     backlog: Backlog,
+    claims: Claims,
     pending_ceilings: [PendingCeiling; 2],
 }
 
@@ -95,6 +98,7 @@ impl Admission {
             budgets: budgets.map(|(name, limit)| Budget::new(name, limit)),
             accounts: RwLock::default(),
             backlog: Backlog::new(),
+            claims: Claims::default(),
             pending_ceilings: [limits.request_count_max; 2].map(PendingCeiling::new),
         })
     }
@@ -245,6 +249,26 @@ impl Permit {
         self.reserve_below(byte_count, limit / READ_MEMORY_DIVISOR)
     }
 
+    /// Takes memory that no earlier refused request has claimed.
+    fn acquire_in_order(
+        &mut self,
+        added_bytes: usize,
+        ceiling: usize,
+        may_claim: bool,
+    ) -> Result<()> {
+        let (admission, now) = (self.admission.clone(), Instant::now());
+        let total_bytes = sum_memory(|index| self.amounts[index]) + added_bytes;
+        let claimed_bytes = admission.claims.sum_earlier_bytes(&self.account, now);
+        let result =
+            self.acquire(Resource::Memory, added_bytes, ceiling.saturating_sub(claimed_bytes));
+        if result.is_ok() {
+            admission.claims.record_admission(&self.account, total_bytes);
+        } else if may_claim {
+            admission.claims.record_refusal(&self.account, total_bytes, now);
+        }
+        result
+    }
+
     fn reserve_below(&mut self, byte_count: usize, large_ceiling: usize) -> Result<()> {
         let limit = self.admission.get_budget(Resource::Memory).limit;
         let held_bytes = sum_memory(|index| self.amounts[index]);
@@ -261,13 +285,21 @@ impl Permit {
         };
         if total_bytes > held_bytes {
             let added_bytes = total_bytes - held_bytes;
-            self.acquire(Resource::Memory, added_bytes, ceiling).or_else(|error| {
-                let account_bytes = sum_memory(|index| self.account[index].load(Relaxed));
-                if is_small || account_bytes + added_bytes > limit / SPARE_ACCOUNT_DIVISOR {
-                    return Err(error);
-                }
-                self.acquire(Resource::SpareMemory, added_bytes, spare_ceiling).map_err(|_| error)
-            })?;
+            let account_bytes = sum_memory(|index| self.account[index].load(Relaxed));
+            let spare_bytes_max = limit / SPARE_ACCOUNT_DIVISOR;
+            if is_small {
+                self.acquire(Resource::Memory, added_bytes, ceiling)?;
+            } else if account_bytes + added_bytes <= spare_bytes_max {
+                self.acquire(Resource::Memory, added_bytes, ceiling).or_else(|error| {
+                    self.acquire(Resource::SpareMemory, added_bytes, spare_ceiling)
+                        .map_err(|_| error)
+                })?;
+            } else {
+                // A download has a lower ceiling, which no claim would keep free.
+                let may_claim =
+                    large_ceiling == usize::MAX && account_bytes - held_bytes <= spare_bytes_max;
+                self.acquire_in_order(added_bytes, ceiling, may_claim)?;
+            }
         }
         if !is_small {
             self.begin_transfer();
@@ -285,6 +317,8 @@ impl Drop for Permit {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use deltastore_model::ErrorCode;
 
     use super::*;
@@ -381,13 +415,21 @@ mod tests {
         assert_eq!(admission.get_reserved_bytes(), (1536 + 60) << 20);
     }
 
-    /// A known issue: one valid request can need half of the memory, and none is cancelled.
+    /// The two users replace each request that ends, always before the retry of the third.
     #[test]
-    #[should_panic(expected = "request_memory_bytes")]
-    fn largest_requests_of_two_users_leave_memory_for_a_large_change() {
+    fn largest_requests_of_two_users_leave_memory_for_the_retry_of_a_large_change() {
         let admission = Admission::new(&Limits::default());
-        let _shares = exhaust_large_memory(&admission);
-        admission.create_permit("ann").reserve_memory(100 << 20).unwrap();
+        let mut permits =
+            VecDeque::from_iter(exhaust_large_memory(&admission).into_iter().flatten());
+        let mut attempt_count = 1;
+        while admission.create_permit("ann").reserve_memory(100 << 20).is_err() {
+            permits.pop_front();
+            permits.extend(exhaust_large_memory(&admission).into_iter().flatten());
+            attempt_count += 1;
+            assert!(attempt_count <= 3, "the change is starved");
+        }
+        permits.extend(exhaust_large_memory(&admission).into_iter().flatten());
+        assert_eq!((attempt_count, permits.len()), (3, 3));
     }
 
     #[test]

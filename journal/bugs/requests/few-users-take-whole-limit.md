@@ -9,4 +9,4 @@
 
 One valid request can need half of the memory, so two users could also hold all that large requests may use, and every large download or upload got `overloaded`. A sixteenth of the memory is now spare: it takes the refused requests of users who hold at most a 64th, by default 32 MiB. Small requests keep three sixteenths. The test is `largest_requests_of_two_users_leave_memory_for_a_large_download`.
 
-Open for longer requests, such as a change of 100,000 files: a share that left room for each would refuse documented requests at an idle node, and [cancelling](../../decisions/fair-admission.md) is not safe for every handler. The expected failure is `largest_requests_of_two_users_leave_memory_for_a_large_change`.
+A longer request, such as a change of 100,000 files, could still starve: a share that left room for each would refuse documented requests at an idle node, and [cancelling](../../decisions/fair-admission.md) is not safe for every handler. A refused one now claims its memory for 10 s, and later large requests leave that free, so its retry succeeds once the running requests have ended. Its first attempt still gets `overloaded`, and a claim without a retry delays other large requests for those 10 s. The test is `largest_requests_of_two_users_leave_memory_for_the_retry_of_a_large_change`.
