@@ -18,6 +18,7 @@ OPEN_BUG_RUN_COUNT = 5
 
 FIXED_BUGS = [
     "full_site_is_relieved",
+    "abandoned_downloads_refuse_saves",
     "mapped_edit_on_overlayfs_is_lost",
     "exhausted_inodes_are_not_reported",
     "status_hides_site_with_one_way_cut",
@@ -126,7 +127,6 @@ FIXED_BUGS = [
 # Each has a line in the README.
 OPEN_BUGS = [
     "artist/part_boundaries_hide_stale_edit",
-    "abandoned_downloads_refuse_saves",
     "site_with_forked_layout_misses_restore --lost-voter",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",

@@ -24,6 +24,14 @@ pub struct Blob {
     backing: Backing,
     /// The content of an encoding that was verified while it arrived, until an insert takes it.
     rebuilt: Option<Arc<Mutex<Option<RebuiltContent>>>>,
+    temporary_disk: Option<TemporaryDisk>,
+}
+
+/// The disk of a `BlobWriter` that has the temporary file of its finished blob.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum TemporaryDisk {
+    Preferred,
+    Alternative,
 }
 
 #[derive(Clone)]
@@ -69,7 +77,7 @@ impl GrowingBuffer {
 
 impl Blob {
     fn new(backing: Backing) -> Self {
-        Self { backing, rebuilt: None }
+        Self { backing, rebuilt: None, temporary_disk: None }
     }
 
     /// The length of every read is added to `read_bytes`.
@@ -120,6 +128,10 @@ impl Blob {
     /// Returns whether a read cannot block.
     pub fn is_in_memory(&self) -> bool {
         !matches!(self.backing, Backing::File { .. } | Backing::View(_))
+    }
+
+    pub(crate) fn get_temporary_disk(&self) -> Option<TemporaryDisk> {
+        self.temporary_disk
     }
 
     /// Returns whether each read computes its bytes.
@@ -232,6 +244,7 @@ impl fmt::Debug for Blob {
 /// Builds a `Blob`, in memory up to `BLOB_MEMORY_BYTES_MAX` and in a temporary file above.
 pub struct BlobWriter {
     disk: Arc<dyn Disk>,
+    preferred_disk: Arc<dyn Disk>,
     /// Takes the file instead of `disk` if that has less than the given free bytes at the spill, or
     /// only `reserved_bytes` later.
     alternative: Option<(Arc<dyn Disk>, u64)>,
@@ -244,8 +257,16 @@ pub struct BlobWriter {
 
 impl BlobWriter {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        let buffer = GrowingBuffer::default();
-        Self { disk, alternative: None, reserved_bytes: 0, file: None, file_length: 0, buffer }
+        let (preferred_disk, buffer) = (disk.clone(), GrowingBuffer::default());
+        Self {
+            disk,
+            preferred_disk,
+            alternative: None,
+            reserved_bytes: 0,
+            file: None,
+            file_length: 0,
+            buffer,
+        }
     }
 
     pub(crate) fn with_reserve(self, reserved_bytes: u64) -> Self {
@@ -270,7 +291,14 @@ impl BlobWriter {
 
     pub fn finish(mut self) -> io::Result<Blob> {
         io::Write::flush(&mut self)?;
-        Ok(if self.file.is_some() { self.get_prefix() } else { self.buffer.take_bytes().into() })
+        if self.file.is_none() {
+            return Ok(self.buffer.take_bytes().into());
+        }
+        let disk = match Arc::ptr_eq(&self.disk, &self.preferred_disk) {
+            true => TemporaryDisk::Preferred,
+            false => TemporaryDisk::Alternative,
+        };
+        Ok(Blob { temporary_disk: Some(disk), ..self.get_prefix() })
     }
 
     /// Copies the temporary file to the alternative disk. Fails with `StorageFull` unless that has

@@ -3,6 +3,7 @@
 
 mod closable;
 mod disk;
+mod downloads;
 mod label;
 mod parity;
 mod placement;

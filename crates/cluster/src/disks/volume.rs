@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 const MARGIN_DIVISOR: u64 = 8;
 const MARGIN_RESERVE_COUNT: u64 = 4;
 
-/// Files that can be made again. They are written through `SharedVolume::get_raw_disk`.
+/// Files that can be made again. Those that stay are written through `SharedVolume::get_raw_disk`.
 pub(crate) trait DerivedData: Send + Sync {
     fn get_derived_bytes(&self) -> u64;
 

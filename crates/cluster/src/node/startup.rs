@@ -93,6 +93,7 @@ impl Node {
         workers.start_worker(FollowerWorker::new(follower.clone()));
         workers.start_worker(HandoffWorker::new(handoff.clone()));
         start_disk_workers(workers, executor, rpc, catalog, settings, &store.data_disk);
+        store.data_disk.volume.register_derived(Arc::downgrade(store) as _);
         workers.start_worker(DuplicateWorker::new(
             executor.clone(),
             store.clone(),

@@ -292,7 +292,11 @@ impl ContentStore {
         &self,
         write: impl FnOnce(&mut dyn Write) -> deltastore_delta::Result<T>,
     ) -> Result<(Blob, T)> {
-        let mut writer = self.create_blob_writer(0);
+        // The files of downloads count as free space, but one export must not evict another.
+        let download_bytes = self.get_cache().get_downloads().get_file_bytes();
+        let mut writer = self
+            .create_blob_writer(0)
+            .with_reserve(self.options.get_inline_reserve() + download_bytes);
         let result = write(&mut writer)?;
         Ok((writer.finish()?, result))
     }

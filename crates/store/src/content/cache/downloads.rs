@@ -5,7 +5,8 @@ use deltastore_model::StorageKey;
 use parking_lot::Mutex;
 
 use super::CacheKey;
-use crate::Encoded;
+use crate::blob::TemporaryDisk;
+use crate::{Blob, Encoded};
 
 /// The calls of `Downloads::expire_encodings` without a read after which a download is abandoned.
 const IDLE_INTERVAL_COUNT_MAX: u32 = 4;
@@ -18,7 +19,8 @@ struct Download {
     idle_interval_count: u32,
 }
 
-/// Dropping an encoding closes its file, which may block, so none is dropped under the lock.
+/// In order of their last reads. Dropping an encoding closes its file, which may block, so none is
+/// dropped under the lock.
 #[derive(Default)]
 pub struct Downloads(Mutex<Vec<Download>>);
 
@@ -31,10 +33,12 @@ impl Downloads {
     /// Keeps `encoded` until `chunk_count` reads have been recorded.
     pub fn record_chunk_read(&self, key: CacheKey, encoded: &Encoded, chunk_count: u64) {
         let mut downloads = self.0.lock();
-        match downloads.iter_mut().find(|download| download.key == key) {
-            Some(download) => {
+        match downloads.iter().position(|download| download.key == key) {
+            Some(index) => {
+                let download = &mut downloads[index];
                 download.remaining_chunk_count = download.remaining_chunk_count.saturating_sub(1);
                 download.idle_interval_count = 0;
+                downloads[index..].rotate_left(1);
             }
             None if chunk_count > 1 => downloads.push(Download {
                 key,
@@ -54,6 +58,32 @@ impl Downloads {
             download.idle_interval_count += 1;
             download.idle_interval_count > IDLE_INTERVAL_COUNT_MAX
         });
+    }
+
+    /// Returns the bytes of the temporary files on the disk of the indexes.
+    pub fn get_index_disk_bytes(&self) -> u64 {
+        self.sum_file_bytes(TemporaryDisk::Preferred)
+    }
+
+    /// Returns the bytes of the temporary files on all disks.
+    pub(crate) fn get_file_bytes(&self) -> u64 {
+        self.get_index_disk_bytes() + self.sum_file_bytes(TemporaryDisk::Alternative)
+    }
+
+    fn sum_file_bytes(&self, disk: TemporaryDisk) -> u64 {
+        let downloads = self.0.lock();
+        let blobs = downloads.iter().map(|download| &download.encoded.blob);
+        blobs.filter(|blob| blob.get_temporary_disk() == Some(disk)).map(Blob::get_length).sum()
+    }
+
+    /// Removes the least recently read encoding of `get_index_disk_bytes`, and returns whether there
+    /// was one. Its next chunk computes it again.
+    pub fn evict_file(&self) -> bool {
+        let is_file = |download: &mut Download| {
+            download.encoded.blob.get_temporary_disk() == Some(TemporaryDisk::Preferred)
+        };
+        let removed = self.0.lock().extract_if(.., is_file).next();
+        removed.is_some()
     }
 
     pub(super) fn remove_key(&self, key: StorageKey) {
