@@ -1,7 +1,7 @@
 """A lock cannot be released while one of three sites is down.
 
-Ada holds a lock. Site c is down. Another user forces a save of that file, with a predecessor that only c may
-have. Ada's release now waits for the number of that head, so `unlock` exits with 4 and releases nothing.
+Ada holds a lock. Another user forces a save of that file with an absent predecessor, and site c goes down before
+it has told the leader that it lacks that. Ada's release now waits for the number of that head, so `unlock` exits with 4 and releases nothing.
 
 Promise (docs/operator/guarantees.md): releasing locks needs a quorum at a majority of sites, and at this
 site. With --control that save is of another file of the depot.
@@ -9,7 +9,14 @@ site. With --control that save is of another file of the depot.
 
 import time
 
-from known_support import IS_CONTROL, Deployment, create_key_header, require_reply, run_reproduction
+from known_support import (
+    IS_CONTROL,
+    Deployment,
+    create_key_header,
+    require_condition,
+    require_reply,
+    run_reproduction,
+)
 
 
 def find_faults():
@@ -21,15 +28,17 @@ def find_faults():
         cluster.run_setup("a1", "edit", "notes.txt", **options)
         cluster.run_setup("a1", "lock", "level.umap", **options)
         cluster.require_convergence()
-        cluster.stop_node("c1")
+        cluster.cut_links(["a1"], ["c1"])
         path = "game/other.txt" if IS_CONTROL else "game/level.umap"
         (head,) = require_reply(cluster.send_request("a1", "GET", f"/v1/heads/{path}"), 200)[
             "heads"
         ]
         headers = create_key_header() | {"Deltastore-Predecessors": "ab" * 16}
         target = f"/v1/files/{path}?force=true&parent={head['id']}"
-        require_reply(cluster.repeat_request("a1", "PUT", target, b"4", headers=headers), 201)
+        require_reply(cluster.repeat_request("b1", "PUT", target, b"4", headers=headers), 201)
+        cluster.stop_node("c1")
         time.sleep(5)
+        require_condition(cluster.get_status("b1")["unnumbered_count"] == 1, "the save is numbered")
         start_time, variables = time.time(), {"DELTASTORE_RETRY_TIMEOUT_S": "15"}
         cluster.run_logged(
             "a1", "unlock", "notes.txt", "level.umap", environment=variables, **options

@@ -2,20 +2,28 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use deltastore_model::{Error, ErrorCode, FilePath, Result, Site, StorageKey, Version};
 use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::ContentInfo;
 use derive_new::new;
+use futures::TryFutureExt;
 use futures::future::{OptionFuture, join, join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::api::{HolderChains, Inspection, SiteCheck};
 use crate::catalog::CatalogReader;
 use crate::content::ContentName;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
-use crate::rpc::{Failure, Outcome, Request, Rpc, View};
+use crate::rpc::{
+    Failure, Outcome, REQUEST_TIMEOUT, Request, Rpc, View, compute_transfer_timeout, run_until,
+};
+
+/// The time for the other nodes of a site after the first has taken a whole timeout.
+const SECOND_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListContents(StorageKey);
@@ -133,6 +141,7 @@ impl Inspector {
         for site in view.get_source_sites() {
             checks.push(async move {
                 let record = self.catalog_reader.verify_record(view, site, version);
+                let record = run_until(Instant::now() + REQUEST_TIMEOUT, record);
                 let content =
                     OptionFuture::from(name.map(|name| self.verify_at_site(view, site, name)));
                 match join(record, content).await {
@@ -154,12 +163,9 @@ impl Inspector {
     ) -> SiteCheck {
         let mut sources = view.get_content_sources(name.key, true);
         sources.retain(|peer| site.find_node(&peer.name).is_some());
-        let outcome = self
-            .rpc
-            .try_first_then_all(sources, |peer| {
-                self.rpc.call_peer(view, &peer, VerifyContent { name, evicts_key: false })
-            })
-            .await;
+        let verify = self.rpc.try_first_then_all(sources, |peer| {
+            self.rpc.call_peer(view, &peer, VerifyContent { name, evicts_key: false })
+        });
         let describe_failure = |failure| match failure {
             Failure::Absent => ErrorCode::NotFound.with_message(format!(
                 "site={} has no intact copy of hash={} yet; repair fetches one",
@@ -167,6 +173,10 @@ impl Inspector {
             )),
             failure => Error::from(failure),
         };
-        SiteCheck { site: site.name.clone(), result: outcome.map_err(describe_failure) }
+        let timeout = REQUEST_TIMEOUT
+            + SECOND_ATTEMPT_TIMEOUT
+            + 2 * compute_transfer_timeout(name.content.size);
+        let result = run_until(Instant::now() + timeout, verify.map_err(describe_failure)).await;
+        SiteCheck { site: site.name.clone(), result }
     }
 }

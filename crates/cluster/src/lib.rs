@@ -51,7 +51,7 @@ pub use depot_log::{AncestryEdge, CreatedBranch, PreparedBranch};
 pub use disks::{ContentDirectory, is_disk_label};
 pub use node::{Node, NodeOptions};
 pub use purge::PurgeTarget;
-pub use rpc::PROTOCOL_VERSION;
+pub use rpc::{PROTOCOL_VERSION, RequestTimer};
 pub use settings::Settings;
 pub use upgrade::{NodeProcess, UpgradeRelay};
 pub use worker::WorkerStatus;

@@ -51,9 +51,15 @@ pub trait Network: Send + Sync + 'static {
     fn get_wan_bytes_sent(&self) -> u64;
 }
 
-/// The receiving side. Each returned future runs to completion, concurrently with the others.
+/// The receiving side. Each returned future runs concurrently with the others, and to completion
+/// unless its request `is_cancellable`.
 pub trait RequestHandler: Send + Sync + 'static {
     fn handle_request(self: Arc<Self>, request: Bytes) -> BoxFuture<'static, Bytes>;
+
+    /// Returns whether the future of `request` may be dropped once its caller has abandoned it.
+    fn is_cancellable(&self, _request: &[u8]) -> bool {
+        false
+    }
 
     /// Returns the context that `request` carries, which gives its reply a deadline.
     fn read_context(&self, _request: &[u8]) -> JobContext {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use deltastore_runtime::progress::{observe_progress, report_progress};
+use deltastore_runtime::progress::{PROGRESS_INTERVAL, observe_progress, report_progress};
 use deltastore_runtime::{
     CertificateAuthority, MESSAGE_BYTES_MAX, Network, NetworkError, PeerAddress, RequestHandler,
     TcpNetwork, TlsIdentity, TransportOptions,
@@ -20,17 +20,29 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 /// Echoes every request except `hold`, which it never answers, `work`, for which it also reports
-/// progress, and `large`, which gets the largest reply.
+/// progress, `read`, a cancellable one that waits for `reply`, and `large`, which gets the largest reply.
 #[derive(Default)]
 struct EchoHandler {
     held: Notify,
+    reply: Notify,
+    /// Each `read` holds it until it ends.
+    read_lock: tokio::sync::Mutex<()>,
 }
 
 impl RequestHandler for EchoHandler {
+    fn is_cancellable(&self, request: &[u8]) -> bool {
+        request == b"read"
+    }
+
     fn handle_request(self: Arc<Self>, request: Bytes) -> BoxFuture<'static, Bytes> {
         Box::pin(async move {
             if request == "large" {
                 return vec![0; MESSAGE_BYTES_MAX].into();
+            }
+            if request == "read" {
+                let _guard = self.read_lock.lock().await;
+                self.held.notify_one();
+                self.reply.notified().await;
             }
             if request == "work" {
                 report_progress();
@@ -159,6 +171,24 @@ async fn slow_request_and_reply_report_progress_and_end_when_abandoned() {
     let initial_bytes = count_bytes();
     fixture.send_request(true, true, vec![0; 1 << 18].into()).await.unwrap();
     assert!(count_bytes() - initial_bytes < (2 << 18) + 10_000);
+}
+
+#[tokio::test]
+async fn cancellable_handler_ends_only_if_its_call_is_abandoned() {
+    let fixture = Fixture::start(TransportOptions::default()).await;
+    tokio::select! {
+        _ = fixture.send_text("read") => panic!("the call has a reply"),
+        () = fixture.handler.held.notified() => {}
+    }
+    let reply_late = async {
+        // This call's handler starts once that of the abandoned call has ended.
+        fixture.handler.held.notified().await;
+        tokio::time::sleep(4 * PROGRESS_INTERVAL).await;
+        fixture.handler.reply.notify_one();
+    };
+    let call = async { tokio::join!(fixture.send_text("read"), reply_late).0 };
+    let reply = tokio::time::timeout(Duration::from_secs(60), call).await;
+    assert_eq!(reply.unwrap().unwrap(), "read");
 }
 
 /// Copies `source` to `target`, at no more than 100 bytes a second while `is_slow` is set.

@@ -88,7 +88,9 @@ pub struct Route {
 
 impl Route {
     fn new(method: Method, path: &'static str, handler: (&'static str, Handler)) -> Self {
+        let is_read = matches!(handler.1, Handler::Authenticated(Access::Read, _));
         Self {
+            is_cancellable: is_read && method == Method::GET,
             method,
             path,
             operation: handler.0,
@@ -99,7 +101,6 @@ impl Route {
             request: Payload::Empty,
             status: StatusCode::NO_CONTENT,
             reply: Payload::Empty,
-            is_cancellable: false,
             fixed_length: path.find('{').unwrap_or(path.len()),
         }
     }
@@ -160,7 +161,6 @@ const DOWNLOAD_HEADERS: &[&str] = &["Range", "If-Range", "If-Match", "If-None-Ma
 fn list_file_routes() -> Vec<Route> {
     vec![
         route!(GET "/v1/files/{path}", Read, downloads::get_file)
-            .with_cancellation()
             .with_summary("Read the content of a version, or of the only head")
             .with_query::<VersionQuery>()
             .with_headers(DOWNLOAD_HEADERS)
@@ -212,6 +212,7 @@ fn list_file_routes() -> Vec<Route> {
             .with_query::<PatternsQuery>()
             .with_reply(describe_json::<PatternsReply>()),
         route!(POST "/v1/poll", Read, polls::poll_depot)
+            .with_cancellation()
             .with_summary(
                 "Get the token's rights, a depot's last number and its feeds at once. With \
                  `Prefer: hedge`, a busy node replies 204",
@@ -256,6 +257,7 @@ fn list_history_routes() -> Vec<Route> {
             .with_query::<TreePageQuery>()
             .with_reply(TREE_PAGE),
         route!(POST "/v1/tree/files", Read, tree_pages::get_tree_files)
+            .with_cancellation()
             .with_summary("Read the heads of given files at a change number, as a compact page")
             .with_request(describe_json::<TreeFilesRequest>())
             .with_reply(TREE_PAGE),
@@ -370,7 +372,6 @@ fn list_transfer_routes() -> Vec<Route> {
             .with_headers(&["Deltastore-Accept", "Range", "If-Range", "If-Match", "If-None-Match"])
             .with_reply(BINARY),
         route!(GET "/v1/chunks/{path}", Read, downloads::get_chunk)
-            .with_cancellation()
             .with_summary("Read 2 MiB of a version as a zstd frame")
             .with_query::<ChunkQuery>()
             .with_headers(DOWNLOAD_HEADERS)
@@ -421,6 +422,7 @@ fn list_administration_routes() -> Vec<Route> {
             .with_summary("Show how each site stores the contents of a file")
             .with_reply(describe_json::<InspectReply>()),
         route!(POST "/v1/verify", Read, administration::verify_versions)
+            .with_cancellation()
             .with_summary("Rebuild versions from disk at each site")
             .with_request(describe_json::<VerifyRequest>())
             .with_reply(describe_json::<VerifyReply>()),
@@ -577,4 +579,21 @@ pub fn refuse_request(parts: &Parts) -> Response {
     let mut response = create_refusal(StatusCode::METHOD_NOT_ALLOWED, message);
     response.headers_mut().insert(ALLOW, HeaderValue::try_from(methods).expect("ASCII methods"));
     response
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_requests_without_an_effect_are_cancellable() {
+        let is_cancellable = |method, path| find_route(&method, path).unwrap().1.is_cancellable;
+        for path in ["/v1/list", "/v1/tree/pages", "/v1/changes", "/v1/delta/a", "/v1/files/a"] {
+            assert!(is_cancellable(Method::GET, path), "{path}");
+        }
+        let routes = ROUTES.iter().filter(|route| route.method != Method::GET);
+        let paths =
+            Vec::from_iter(routes.filter(|route| route.is_cancellable).map(|route| route.path));
+        assert_eq!(paths, ["/v1/poll", "/v1/read", "/v1/tree/files", "/v1/verify"]);
+    }
 }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use deltastore_cluster::Node;
+use deltastore_cluster::{Node, RequestTimer};
 use deltastore_model::api::header;
 use deltastore_model::{ErrorCode, FilePath, Name, Result};
 use deltastore_scheduler::{JobClass, JobContext, Phase, UserKey};
@@ -290,8 +290,11 @@ impl Service {
         };
         call.check_rights_header()?;
         let read_scope = call.compute_read_scope().filter(|_| access == Access::Read);
-        let mut result = context.run_async(handler(&mut call)).await;
+        let steps = RequestTimer::default().run_steps(handler(&mut call));
+        let mut result = context.run_async(steps).await;
+        // A failure discloses nothing, and must not wait for a second timeout.
         if access == Access::Read
+            && !result.as_ref().is_err_and(|error| error.error == ErrorCode::Unavailable)
             && let Err(error) = call.confirm_rights().await
         {
             result = Err(error.into());

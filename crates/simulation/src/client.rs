@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use deltastore_cluster::{
-    EntryRequest, EntrySource, FileHead, LastNumbers, ListRequest, Node, StageRequest,
-    StagedContent, StorageBase, Upload,
+    EntryRequest, EntrySource, FileHead, LastNumbers, ListRequest, Node, RequestTimer,
+    StageRequest, StagedContent, StorageBase, Upload,
 };
 use deltastore_delta::{
     EncodeOptions, Signature, encode_delta, encode_from_signature, write_signature,
@@ -174,7 +174,8 @@ impl Machine {
         let (pause_count, start_time) = (process.get_pause_count(), Instant::now());
         let limit =
             ANSWER_TIMEOUT + Duration::from_secs((byte_count / TRANSFER_BYTES_PER_S) as u64);
-        let mut pending = Box::pin(process.run_future(Box::pin(request(node))));
+        let steps = RequestTimer::default().run_steps(Box::pin(request(node)));
+        let mut pending = Box::pin(process.run_future(Box::pin(steps)));
         let answer = loop {
             let signal_count = get_event_count(SLOW_TRANSFER_EVENT);
             let answer = timeout(limit, &mut pending).await;

@@ -4,5 +4,6 @@
 - **Cause.** A cache's guard and `OnceCell` share a success, but after a failure run the next waiter's attempt. The proxy read a reply's body outside `Failover`, and began its retry timeout at the first failure.
 - **Fix.** `Flights::run_or_join` shares a result, also a failure of the site. After one caller's own refusal, all others run at once. It serves a node's pages, tags and chain verdicts, the proxy's pages and the mount's rebased tree; the proxy's lookups and token checks share such failures too.
   The proxy reads the body inside the attempt. After a 503 that took over a second, it ends the request 9 s after its start.
-- **Open.** `SharedRuns` and the content cache's guards still retry in series, within their callers' deadlines. Nothing bounds a node's request as a whole, or cancels an abandoned read.
+- **Later.** A model tester showed that the content cache's guards had no deadline around them: 30 readers of one unreachable version took 33 s. `SharedFetches` now shares their failure, and `SharedRuns` shares any result, so a caller waits for two runs at most.
+  The tests are in those two modules, and `concurrent_readers_of_a_chunk_that_no_node_serves_all_fail_in_time`.
 - **Tests.** `flights.rs`, `concurrent_requests_fail_together` in `page_cache.rs`, `tests/system/farms/test_proxy_timeouts.py`, and the scenarios `farms/proxy_read_waits_for_paused_node` and `farms/mount_errors_wait_for_each_other`.

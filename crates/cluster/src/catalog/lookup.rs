@@ -304,7 +304,7 @@ impl CatalogReader {
 
     /// Asks replicas, local ones first, until one reports that the search is complete or a ready
     /// quorum of every site has replied. `ask_replica` returns `(is_complete, is_ready)`.
-    async fn search_replicas<F: Future<Output = Outcome<(bool, bool)>>>(
+    pub(super) async fn search_replicas<F: Future<Output = Outcome<(bool, bool)>>>(
         self: &Arc<Self>,
         view: &Arc<View>,
         partition: Partition,

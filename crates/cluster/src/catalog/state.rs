@@ -14,7 +14,7 @@ use super::omitted_heads::FETCHED_HEAD_COUNT_MAX;
 use crate::executor::{Executor, SharedRuns};
 use crate::replica::Replica;
 use crate::replication::{Replicator, VersionCache};
-use crate::rpc::Rpc;
+use crate::rpc::{Outcome, Rpc};
 use crate::storage::Storage;
 
 /// Reads versions, heads, logs, listings and feeds from quorums of replicas.
@@ -36,5 +36,5 @@ pub(crate) struct CatalogReader {
     pub(super) deferred_repairs: Mutex<BTreeMap<Partition, BTreeMap<Name, DeferredRepair>>>,
     /// The reconciliations of one partition, by partition and source.
     #[new(default)]
-    pub(super) pulls: SharedRuns<(Partition, Name), ()>,
+    pub(super) pulls: SharedRuns<(Partition, Name), Outcome<()>>,
 }

@@ -81,6 +81,7 @@ pub(crate) struct ReadChunk {
 impl Request for ReadChunk {
     type Handler = ContentReader;
     type Reply = Option<Chunk>;
+    const IS_CANCELLABLE: bool = true;
 
     fn is_bulk(&self) -> bool {
         self.name.content.size >= BULK_BYTES_MIN
@@ -302,7 +303,10 @@ impl ContentReader {
             }
         }
         let key = (name.get_id(), CacheItem::CompressedChunk(index));
-        let bytes = self.cache.get_or_fetch(key, self.compress_content(name, index)).await?;
+        let bytes = self
+            .frame_fetches
+            .get_or_fetch(&self.cache, key, self.compress_content(name, index))
+            .await?;
         Ok(Chunk { bytes, ..Chunk::default() })
     }
 
@@ -433,7 +437,7 @@ impl ContentReader {
             return self.fetch_chunk(&ReadChunk { is_verified, ..request.clone() }).await;
         }
         let fetch = async { self.fetch_chunk(request).await.map(CachedChunk) };
-        Ok(self.cache.get_or_fetch(request.get_cache_key(), fetch).await?.0)
+        Ok(self.chunk_fetches.get_or_fetch(&self.cache, request.get_cache_key(), fetch).await?.0)
     }
 
     /// Returns chunk `index` of a content as a zstd frame.

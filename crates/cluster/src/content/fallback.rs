@@ -154,7 +154,8 @@ impl ContentReader {
             let read = |peer| self.rpc.call_peer(&view, &peer, request.clone());
             self.rpc.try_in_order(peers, read).await.map(CachedChunk)
         };
-        self.cache.get_or_fetch(request.get_cache_key(), fetch).await?.0.ok_or(Failure::Absent)
+        let fetch = self.chunk_fetches.get_or_fetch(&self.cache, request.get_cache_key(), fetch);
+        fetch.await?.0.ok_or(Failure::Absent)
     }
 }
 

@@ -21,6 +21,7 @@ mod read;
 mod receiver;
 mod registry;
 mod relay;
+mod shared_fetches;
 mod single_encoding;
 mod spare_receiver;
 mod spare_renewal;

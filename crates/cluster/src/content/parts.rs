@@ -12,6 +12,7 @@ use deltastore_delta::PART_BYTES;
 use deltastore_model::ContentHash;
 use deltastore_runtime::progress::{PROGRESS_INTERVAL, report_progress};
 use deltastore_store::ContentStore;
+use deltastore_store::cache::CacheItem;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -65,13 +66,39 @@ impl ContentReader {
         let read = move |store: &ContentStore| {
             let needs_check =
                 is_partial && store.has_unchecked_attachment(name.key, name.content.hash)?;
-            Ok((read_stored_part(store, name, index)?, needs_check))
+            let chunk = match store.find_long_rebuild(name.key, name.content, index)? {
+                None => Ok(read_stored_part(store, name, index)?),
+                Some(long_rebuild) => Err(long_rebuild),
+            };
+            Ok((chunk, needs_check))
         };
         let (chunk, needs_check) = self.run_store_job(name, read).await?;
+        let chunk = match chunk {
+            Ok(chunk) => chunk,
+            Err(rebuild) => Box::pin(self.read_part_in_queue(name, index, rebuild)).await?,
+        };
         if !needs_check || Box::pin(self.confirm_part(name, index, &chunk.bytes)).await {
             return Ok(chunk);
         }
         Box::pin(self.read_after_check(name, index)).await
+    }
+
+    /// Returns part `index` after the rebuild of `item`, which waits in the queue for `size`. So few of
+    /// them run at a time, and an abandoned one does not start. Readers of other parts of `item` wait
+    /// outside the queue, and then find it in the cache.
+    async fn read_part_in_queue(
+        self: &Arc<Self>,
+        name: ContentName,
+        index: u64,
+        (item, size): (CacheItem, u64),
+    ) -> Outcome<Chunk> {
+        let read = move |reader: &Self| {
+            reader
+                .store
+                .access_readable(name.get_id(), |store| read_stored_part(store, name, index))
+        };
+        let job = self.executor.run_unmetered_job(self, size, read);
+        self.queued_rebuilds.run_or_join((name.get_id(), item), job, Result::is_err).await
     }
 
     /// Returns whether a holder at another site has `bytes` as part `index`.

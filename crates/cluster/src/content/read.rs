@@ -9,17 +9,19 @@ use deltastore_delta::{PART_BYTES, PartHasher, hash_part};
 use deltastore_model::{ContentHash, ErrorCode, Result, Version};
 use deltastore_scheduler::{JobClass, JobContext};
 use deltastore_store::Blob;
-use deltastore_store::cache::{CacheItem, CachedValue, ContentCache};
+use deltastore_store::cache::{CacheItem, CacheKey, CachedValue, ContentCache};
+use deltastore_system::Flights;
 use derive_new::new;
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::time::Instant;
 
-use super::chunks::Chunk;
+use super::chunks::{CachedChunk, Chunk};
 use super::export::GetSignature;
 use super::fallback::Fallback;
 use super::loss::create_loss_error;
 use super::name::{ContentId, ContentName};
 use super::payload::Payloads;
+use super::shared_fetches::SharedFetches;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
 use crate::inspect::VerifyContent;
@@ -73,6 +75,15 @@ pub(crate) struct ContentReader {
     /// Lets every node serve a popular content, after one transfer from its holder.
     #[new(value = "store.get_cache().create_scope()")]
     pub(super) cache: ContentCache,
+    #[new(default)]
+    part_fetches: SharedFetches<Part>,
+    #[new(default)]
+    pub(super) chunk_fetches: SharedFetches<CachedChunk>,
+    #[new(default)]
+    pub(super) frame_fetches: SharedFetches<Bytes>,
+    /// The items that wait or run in a queue of jobs; see `read_part_in_queue`.
+    #[new(default)]
+    pub(super) queued_rebuilds: Flights<CacheKey, Option<Outcome<Chunk>>>,
     /// When the last `AnnounceLoss` arrived.
     #[new(default)]
     pub(super) loss_time: parking_lot::Mutex<Option<Instant>>,
@@ -112,7 +123,7 @@ impl ContentReader {
         let read_part = move |index| {
             let part_reader = reader.clone();
             let read = async move { part_reader.read_part(name, index, is_partial).await };
-            reader.executor.run_parallel(context.clone().run_async(read))
+            reader.executor.run_cancellable(context.clone().run_async(read))
         };
         let mut rest = stream::iter(first_index..=last_index).map(read_part).buffered(PART_WINDOW);
         let first = rest.next().await.expect("the range has two parts")?;
@@ -187,7 +198,7 @@ impl ContentReader {
         }
         let key = (name.get_id(), CacheItem::Part(index));
         if !is_partial {
-            return self.cache.get_or_fetch(key, fetch()).await;
+            return self.part_fetches.get_or_fetch(&self.cache, key, fetch()).await;
         }
         // A whole read must not wait in the cache for the check.
         if let Some(part) = self.cache.get_item::<Part>(key).filter(|part| part.is_checked) {

@@ -17,7 +17,7 @@ use crate::consensus::Proposer;
 use crate::executor::{Executor, SharedRuns};
 use crate::replica::Replica;
 use crate::replication::{LearnLog, Replicator};
-use crate::rpc::{Failure, Health, Peer, Peers, Rpc, View};
+use crate::rpc::{Failure, Health, Outcome, Peer, Peers, Rpc, View};
 use crate::storage::Storage;
 
 /// How long a replica comes last among the candidates after it has repeatedly been slow. A change of the leader costs
@@ -84,7 +84,7 @@ pub(crate) struct DepotLog {
     pub(super) deferred_logs: Mutex<BTreeMap<Partition, LearnLog>>,
     /// The commands that number a depot's saves, by depot.
     #[new(default)]
-    pub(super) numberings: SharedRuns<String, LearnLog>,
+    pub(super) numberings: SharedRuns<String, Outcome<LearnLog>>,
 }
 
 impl DepotLog {

@@ -101,6 +101,25 @@ impl Executor {
         async move { relay.receive_progress(pin!(receive_result(receiver))).await }
     }
 
+    /// Like `run_parallel`, but dropping the result cancels `task`.
+    pub(crate) fn run_cancellable<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let (guard, cancellation) = oneshot::channel::<()>();
+        let output = self.run_parallel(async move {
+            tokio::select! {
+                biased;
+                _ = cancellation => None,
+                output = task => Some(output),
+            }
+        });
+        async move {
+            let _guard = guard;
+            output.await.expect("the guard prevents a cancellation")
+        }
+    }
+
     /// Sleeps for 0.5 to 1.5 times `mean`, so that nodes do not act in lockstep.
     pub(crate) async fn sleep_with_jitter(&self, mean: Duration) {
         let permille = 500 + (self.host.generate_random() % 1000) as u32;
@@ -175,17 +194,27 @@ impl Executor {
         size: u64,
         job: impl FnOnce(&C) -> T + Send + 'static,
     ) -> T {
-        let context = JobContext::get_current();
-        context.raise_size(size);
+        JobContext::get_current().raise_size(size);
         let lateness_guard = self.lateness.begin_operation();
-        let phase = Phase::start("queue", || size);
-        let permit = self.job_queues.acquire_permit(context, size).await;
-        drop(phase);
-        // A job outlives a cancelled request, so it holds the permit itself.
         let run = move |target: &C| {
             let _lateness_guard = lateness_guard;
-            run_with_permit(permit, || job(target))
+            job(target)
         };
+        self.run_unmetered_job(target, size, run).await
+    }
+
+    /// Like `run_queued_job`, for a job whose wait, such as for a cold disk, does not make this node slow.
+    pub async fn run_unmetered_job<C: Send + Sync + 'static, T: Send + 'static>(
+        &self,
+        target: &Arc<C>,
+        size: u64,
+        job: impl FnOnce(&C) -> T + Send + 'static,
+    ) -> T {
+        let phase = Phase::start("queue", || size);
+        let permit = self.job_queues.acquire_permit(JobContext::get_current(), size).await;
+        drop(phase);
+        // A job outlives a cancelled request, so it holds the permit itself.
+        let run = move |target: &C| run_with_permit(permit, || job(target));
         self.run_job(target, self.is_short_content(size), run).await
     }
 
@@ -334,6 +363,15 @@ mod tests {
     use deltastore_runtime::SystemHost;
 
     use super::*;
+
+    #[tokio::test]
+    async fn cancellable_task_ends_with_its_result() {
+        let executor = Executor::new(Arc::new(SystemHost::new()), JobQueues::new(1 << 30));
+        let (mut sender, receiver) = oneshot::channel::<()>();
+        drop(executor.run_cancellable(receiver));
+        timeout(Duration::from_secs(60), sender.closed()).await.unwrap();
+        assert_eq!(executor.run_cancellable(async { 7 }).await, 7);
+    }
 
     #[tokio::test]
     async fn blocked_step_releases_its_permit() {

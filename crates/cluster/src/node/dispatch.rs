@@ -13,7 +13,7 @@ use crate::audit::RunPass;
 use crate::catalog::{
     CacheVersions, CoverChanges, ExportLog, FindFeedStart, FindVersions, GetHeads, GetLog,
     GetSingleHeads, GetSnapshot, ListChanges, ListCopies, ListFiles, ListFirstFiles, RepairFrom,
-    SearchHashes,
+    SearchHashes, SelectUnknownChanges,
 };
 use crate::catalog_check::ScrubCatalog;
 use crate::consensus::CastVote;
@@ -44,7 +44,7 @@ use crate::replication::{
 use crate::restore::{RestoreContent, RunRestoreAction};
 use crate::rpc::{
     Failure, InstallLayout, Outcome, Ping, ProbePeer, Request, RequestKind, View, decode_value,
-    encode_value, read_context,
+    encode_value, read_context, read_kind,
 };
 use crate::save::{
     AcknowledgeCopies, CommitAtSite, EnsureIdSecret, Replicate, ReplicateBatch, StoreBatch,
@@ -65,6 +65,13 @@ macro_rules! define_request_kinds {
         $(impl RequestKind for $request {
             const KIND: u8 = $kind;
         })*
+
+        fn is_cancellable_kind(kind: u8) -> bool {
+            match kind {
+                $($kind => $request::IS_CANCELLABLE,)*
+                _ => false,
+            }
+        }
 
         impl Node {
             pub(super) fn register_handlers(&self) {
@@ -194,6 +201,7 @@ define_request_kinds! {
     134 => GetStamp at replicator,
     135 => ListIrregularFiles at trees,
     136 => CoverChanges at catalog_reader,
+    157 => SelectUnknownChanges at catalog_reader,
     210 => GetSingleHeads at catalog_reader,
     211 => CacheVersions at catalog_reader,
     190 => GetTreeDigests at trees,
@@ -220,6 +228,10 @@ fn serve_request<R: Request>(
 impl RequestHandler for Node {
     fn read_context(&self, request: &[u8]) -> JobContext {
         read_context(request)
+    }
+
+    fn is_cancellable(&self, request: &[u8]) -> bool {
+        read_kind(request).is_some_and(is_cancellable_kind)
     }
 
     fn handle_request(self: Arc<Self>, request: Bytes) -> BoxFuture<'static, Bytes> {

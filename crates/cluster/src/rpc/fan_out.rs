@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use deltastore_model::{Partition, Site};
+use deltastore_model::{Error, Partition, Site};
 use deltastore_runtime::progress::{ProgressLock, run_with_deadline};
 use futures::future::{OptionFuture, select_all};
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -14,6 +14,7 @@ use super::call::Rpc;
 use super::failure::{Failure, Outcome};
 use super::peer::{Health, Peer, SUSPICION_GRACE, WAN_SUSPICION_GRACE};
 use super::request::{REQUEST_TIMEOUT, Request};
+use super::request_timer::Step;
 use super::view::{Peers, View};
 
 /// A smaller content costs a fallback holder less than the wait for a suspected holder would.
@@ -288,18 +289,20 @@ pub(crate) async fn retry_until<T, F: Future<Output = Outcome<T>>>(
     deadline: Instant,
     mut attempt: impl FnMut(u32) -> F,
 ) -> Outcome<T> {
-    let (mut index, mut first_failure_time) = (0, None);
+    let (step, mut index, mut first_failure_time) = (Step::begin(deadline), 0, None);
     loop {
-        let outcome = run_with_deadline(deadline, REQUEST_TIMEOUT, pin!(attempt(index))).await;
-        let failure = match outcome.ok_or_else(Failure::from_timeout)? {
-            Ok(result) => return Ok(result),
-            Err(failure @ (Failure::Refused(_) | Failure::Full(_))) => return Err(failure),
-            Err(failure) => failure,
+        let outcome = run_with_deadline(step.deadline, REQUEST_TIMEOUT, pin!(attempt(index))).await;
+        let failure = match outcome {
+            None => return step.finish(Err(Failure::from_timeout())),
+            Some(outcome @ (Ok(_) | Err(Failure::Refused(_) | Failure::Full(_)))) => {
+                return step.finish(outcome);
+            }
+            Some(Err(failure)) => failure,
         };
         let pause = Duration::from_millis(((1 << (2 * index.min(4))) - 1).min(200));
         let failure_duration = first_failure_time.get_or_insert_with(Instant::now).elapsed();
-        if failure_duration > RETRY_DURATION || Instant::now() + pause >= deadline {
-            return Err(failure);
+        if failure_duration > RETRY_DURATION || Instant::now() + pause >= step.deadline {
+            return step.finish(Err(failure));
         }
         sleep(pause).await;
         index += 1;
@@ -307,12 +310,13 @@ pub(crate) async fn retry_until<T, F: Future<Output = Outcome<T>>>(
 }
 
 /// Runs `steps`, each of which may start a timeout of its own, and fails at `deadline`, or
-/// `REQUEST_TIMEOUT` after their last progress if that is later.
-pub(crate) async fn run_until<T, E: From<Failure>>(
+/// `REQUEST_TIMEOUT` after their last progress if that is later. Earlier failures of the same
+/// request shorten `deadline`; see `RequestTimer`.
+pub(crate) async fn run_until<T, E: From<Failure> + Clone + Into<Error>>(
     deadline: Instant,
     steps: impl Future<Output = Result<T, E>>,
 ) -> Result<T, E> {
-    run_with_deadline(deadline, REQUEST_TIMEOUT, pin!(steps))
-        .await
-        .ok_or_else(Failure::from_timeout)?
+    let step = Step::begin(deadline);
+    let result = run_with_deadline(step.deadline, REQUEST_TIMEOUT, pin!(steps)).await;
+    step.finish(result.unwrap_or_else(|| Err(Failure::from_timeout().into())))
 }

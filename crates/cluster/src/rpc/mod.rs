@@ -7,6 +7,7 @@ mod fan_out;
 mod hedge;
 mod peer;
 mod request;
+mod request_timer;
 mod view;
 
 pub(crate) use call::{EpochObserver, InstallLayout, Ping, ProbePeer, Rpc};
@@ -17,6 +18,7 @@ pub(crate) use hedge::wait_if_avoided;
 pub(crate) use peer::{Health, Peer, PeerMap};
 pub use request::PROTOCOL_VERSION;
 pub(crate) use request::{
-    REQUEST_TIMEOUT, Request, RequestKind, compute_transfer_timeout, read_context,
+    REQUEST_TIMEOUT, Request, RequestKind, compute_transfer_timeout, read_context, read_kind,
 };
+pub use request_timer::RequestTimer;
 pub(crate) use view::{Peers, View};

@@ -47,6 +47,9 @@ pub(crate) trait Request:
     /// Whether the request carries no stored data, so that a node of another history serves it too.
     const IS_HISTORY_NEUTRAL: bool = false;
 
+    /// Whether the receiver stops serving the request once its caller has abandoned it.
+    const IS_CANCELLABLE: bool = false;
+
     /// Returns whether the request or its reply may be large, and so needs another connection.
     fn is_bulk(&self) -> bool {
         false
@@ -94,6 +97,11 @@ pub(crate) fn read_context(message: &[u8]) -> JobContext {
         Ok((header, _)) => header.context.into(),
         Err(_) => JobContext::from_class(JobClass::Read),
     }
+}
+
+/// Returns the kind in the header of `message`, unless that is malformed.
+pub(crate) fn read_kind(message: &[u8]) -> Option<u8> {
+    postcard::take_from_bytes::<Header>(message).ok().map(|(header, _)| header.kind)
 }
 
 impl<'a> Header<'a> {

@@ -228,8 +228,13 @@ impl SaveCoordinator {
             let may_block = self.depot_log.may_block_save(partition, check.clone(), deadline);
             Ok(may_block.await?.then_some(check))
         };
-        let ((), held_contents, violated_check) =
-            tokio::try_join!(biased; prefetch, hold, find_violation)?;
+        let check_predecessors = self.catalog_reader.check_predecessors(
+            partition,
+            &directives.predecessors,
+            compute_deadline(start_time, 0),
+        );
+        let ((), held_contents, violated_check, ()) =
+            tokio::try_join!(biased; prefetch, hold, find_violation, check_predecessors)?;
 
         let (mut contents, mut content_ids) = (Vec::new(), BTreeSet::new());
         for ((entry, lineage), held) in entries.iter_mut().zip(lineages).zip(held_contents) {

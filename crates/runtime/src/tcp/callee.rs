@@ -1,9 +1,11 @@
 //! The end of a connection that answers requests.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
@@ -12,11 +14,46 @@ use tokio::time::{sleep, timeout};
 use super::connection::{Connection, Route, buffer_socket};
 use super::frame::{FrameDecoder, Incoming, Message, Outgoing, Signal, describe_oversize};
 use super::{ByteLimit, Context, HANDSHAKE_TIMEOUT, socket};
-use crate::progress::sample_progress;
+use crate::progress::{PROGRESS_INTERVAL, sample_progress};
 use crate::{MESSAGE_BYTES_MAX, RequestHandler};
 
 /// The connection is not read while its unanswered requests exceed this.
 const REQUEST_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
+
+/// The cancellable calls of one connection that have signalled `Pending`, until they end or are cancelled.
+#[derive(Default)]
+struct PendingCalls(Mutex<BTreeSet<u64>>);
+
+impl PendingCalls {
+    /// Returns the output of `future`, or `None` once the caller has cancelled `call_id` or disconnected.
+    async fn run_until_cancelled<T>(
+        &self,
+        call_id: u64,
+        replies: &mpsc::UnboundedSender<Outgoing>,
+        future: impl Future<Output = T>,
+    ) -> Option<T> {
+        let wait_until_cancelled = async {
+            sleep(PROGRESS_INTERVAL).await;
+            self.0.lock().insert(call_id);
+            while self.0.lock().contains(&call_id)
+                && replies.send(Outgoing::Signal(call_id, Signal::Pending)).is_ok()
+            {
+                sleep(PROGRESS_INTERVAL).await;
+            }
+        };
+        let output = tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = wait_until_cancelled => None,
+        };
+        self.remove_call(call_id);
+        output
+    }
+
+    fn remove_call(&self, call_id: u64) {
+        self.0.lock().remove(&call_id);
+    }
+}
 
 pub(super) async fn serve_socket(
     context: Arc<Context>,
@@ -59,7 +96,8 @@ async fn receive_requests(
     replies: mpsc::UnboundedSender<Outgoing>,
     one_way_delay: Duration,
 ) -> io::Result<()> {
-    let limit = ByteLimit::new(REQUEST_BYTES_MAX);
+    let (limit, pending_calls) =
+        (ByteLimit::new(REQUEST_BYTES_MAX), Arc::<PendingCalls>::default());
     let (mut decoder, mut requests) = (FrameDecoder::default(), Vec::new());
     loop {
         connection.receive_messages(&mut decoder, &mut requests).await?;
@@ -68,17 +106,26 @@ async fn receive_requests(
                 Incoming::Message(request) => request,
                 // The echo of `Progress` shows that the request moves; that of `Cancel` ends the reply.
                 Incoming::Signal(signal) => {
+                    if signal == Signal::Cancel {
+                        pending_calls.remove_call(call_id);
+                    }
                     drop(replies.send(Outgoing::Signal(call_id, signal)));
                     continue;
                 }
             };
             let _permit = limit.acquire_permit(request.len()).await;
             let (handler, replies) = (handler.clone(), replies.clone());
+            let pending_calls = handler.is_cancellable(&request).then(|| pending_calls.clone());
             tokio::spawn(async move {
                 emulate_delay(one_way_delay).await;
                 let context = handler.read_context(&request);
                 let signal = || drop(replies.send(Outgoing::Signal(call_id, Signal::Progress)));
-                let bytes = sample_progress(handler.handle_request(request), signal).await;
+                let reply = sample_progress(handler.handle_request(request), signal);
+                let bytes = match pending_calls {
+                    Some(calls) => calls.run_until_cancelled(call_id, &replies, reply).await,
+                    None => Some(reply.await),
+                };
+                let Some(bytes) = bytes else { return };
                 emulate_delay(one_way_delay).await;
                 let deadline = context.get_deadline();
                 if bytes.len() > MESSAGE_BYTES_MAX {

@@ -209,13 +209,20 @@ impl CallerTask {
                         drop(waiter.map(|waiter| waiter.reply.send(Ok(reply))));
                     }
                     Incoming::Signal(Signal::Progress) => self.forward_progress(call_id),
-                    Incoming::Signal(Signal::Cancel) => {}
+                    Incoming::Signal(Signal::Pending) if !self.is_awaited(call_id) => {
+                        self.send_outgoing(Outgoing::Signal(call_id, Signal::Cancel));
+                    }
+                    Incoming::Signal(Signal::Pending | Signal::Cancel) => {}
                 }
             }
         }
     }
 
-    /// An abandoned call is cancelled only here, so one whose transfer is short costs no frame.
+    fn is_awaited(&self, call_id: u64) -> bool {
+        self.calls.table.lock().waiters.contains_key(&call_id)
+    }
+
+    /// An abandoned call is cancelled only after a signal, so a short one costs no frame.
     fn forward_progress(&self, call_id: u64) {
         self.calls.progress.send_progress();
         let waiters = &self.calls.table.lock().waiters;

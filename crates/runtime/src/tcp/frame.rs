@@ -31,6 +31,8 @@ const FRAME_INTERVAL: Duration = Duration::from_nanos(4 * FRAME_BYTES as u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(u32)]
 pub enum Signal {
+    /// The handler of a cancellable call is still running. That is no progress.
+    Pending = u32::MAX - 2,
     /// The call's message is queued on a connection that moves, or its handler progresses. With
     /// `PADDING_CALL_ID`, a frame arrives slowly, and any call may be queued behind it.
     Progress = u32::MAX - 1,
@@ -236,7 +238,7 @@ impl FrameDecoder {
     ) -> io::Result<Option<(PartialMessage, usize)>> {
         let mut header = &self.header[..];
         let (call_id, remaining_bytes) = (header.get_u64_le(), header.get_u32_le() as usize);
-        let mut signals = [Signal::Progress, Signal::Cancel].into_iter();
+        let mut signals = [Signal::Pending, Signal::Progress, Signal::Cancel].into_iter();
         if let Some(signal) = signals.find(|&signal| signal as usize == remaining_bytes) {
             if signal == Signal::Cancel {
                 self.suspended.retain(|message| message.call_id != call_id);

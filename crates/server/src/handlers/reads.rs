@@ -1,9 +1,10 @@
 //! Reading many contents, or chunks of them, in one request.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use deltastore_cluster::{Chunk, GATHERED_BYTES_MAX};
+use deltastore_cluster::{Chunk, GATHERED_BYTES_MAX, RequestTimer};
 use deltastore_model::api::*;
 use deltastore_model::{Content, ContentHash, Error, ErrorCode, Result, Version, VersionId};
 use deltastore_scheduler::JobContext;
@@ -260,10 +261,11 @@ pub async fn read_contents(call: &mut Call) -> HandlerResult {
         kinds: get_delta_kinds(call),
         is_unrestricted: Viewer::new(call).is_unrestricted(),
     });
+    let timer = RequestTimer::get_current();
     let read_group = move |group: ReadGroup| {
-        let reader = reader.clone();
+        let (reader, timer) = (reader.clone(), timer.clone());
         run_scoped_task(context.clone().run_async(async move {
-            let buffers = reader.read_frames(group).await;
+            let buffers = timer.run_steps(pin!(reader.read_frames(group))).await;
             let buffers =
                 if compresses { vec![compress_frames(&buffers.concat())?] } else { buffers };
             Result::Ok(stream::iter(buffers.into_iter().map(Ok)))

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use deltastore_model::{ErrorCode, LockAction, LockOwner, LockRequest, LockRequestId, Version};
+use deltastore_cluster::{Node, Settings};
+use deltastore_model::{
+    Entry, ErrorCode, LockAction, LockOwner, LockRequest, LockRequestId, Version,
+};
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
     COMMIT, FIND_BLOCKING_LOCKS, FIND_VERSIONS, GET_GENERATION, GET_SNAPSHOT, LIST_CHANGES,
-    PUSH_CHUNK, SCAN_CONTENTS, STORE_CONTENT,
+    PUSH_CHUNK, READ_CHUNK, SCAN_CONTENTS, STORE_CONTENT,
 };
 use deltastore_simulation::{Envelope, Intent, IntentEntry, IntentOptions, Saver, World};
 
@@ -46,6 +49,38 @@ fn save_whose_steps_stall_in_turn_fails_in_time() {
         let (result, ()) =
             tokio::join!(biased; attempt_save(world, &origins[0].name, &intent), stall);
         assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+    });
+}
+
+#[test]
+fn verification_of_many_versions_that_no_node_answers_ends_in_time() {
+    check_scenario(&[5, 1], async |world| {
+        let origin = list_other_than_replicas(world, "a").remove(0);
+        let (versions, _) = save_history(world, "a1", 1).await;
+        let _stall = world.delay_messages(|message| message.request_kind == FIND_VERSIONS);
+        let deletion = Version {
+            entry: Entry { content: None, ..versions[0].entry.clone() },
+            ..versions[0].clone()
+        };
+        let verify = async |node: Arc<Node>| {
+            for _ in 0..10 {
+                assert_eq!(node.verify_version(&deletion).await.len(), 2);
+            }
+            Ok(())
+        };
+        origin.send_request(("verify", 0), verify).await.unwrap();
+    });
+}
+
+#[test]
+fn concurrent_readers_of_a_chunk_that_no_node_serves_all_fail_in_time() {
+    let configure = |settings: &mut Settings| settings.content_cache_bytes = 64 << 20;
+    check_configured_scenario(&[5, 1], configure, async |world| {
+        let (versions, _) = save_history(world, "a1", 2).await;
+        let reader = list_holders(world, "a").pop().unwrap();
+        let _stall = world.delay_messages(|message| message.request_kind == READ_CHUNK);
+        let reads = (0..10).map(|_| world.read_first_chunk(&reader, &versions[1], &versions[0]));
+        assert!(futures::future::join_all(reads).await.iter().all(Result::is_err));
     });
 }
 

@@ -10,7 +10,7 @@ use deltastore_model::{
     VersionId,
 };
 use deltastore_simulation::random::{draw_bytes, draw_long_paths};
-use deltastore_simulation::request_kind::{CAST_LOG_VOTE, GET_ROOTS, READ_CHUNK};
+use deltastore_simulation::request_kind::{CAST_LOG_VOTE, FIND_VERSIONS, GET_ROOTS, READ_CHUNK};
 use deltastore_simulation::{Intent, IntentEntry, IntentOptions, Saver, World, run_scenario};
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
@@ -326,7 +326,7 @@ fn log_is_exported_while_a_page_and_the_undecided_entries_together_exceed_a_mess
 fn changes_with_many_absent_predecessors_are_numbered_soon() {
     check_with_large_caches(&[1, 1, 1], async |world| {
         world.set_wan_delay_ms(200);
-        let partition = isolate_site(world, "c");
+        let searches = world.block_messages(|message| message.request_kind == FIND_VERSIONS);
         let create_follower = |index| -> Arc<Intent> {
             let predecessors = (0..64).map(|_| ChangeId(draw_id())).collect();
             let options = IntentOptions { absent_predecessors: predecessors, ..Default::default() };
@@ -340,7 +340,7 @@ fn changes_with_many_absent_predecessors_are_numbered_soon() {
         };
         let intents = Vec::from_iter((0..600).map(create_follower));
         join_all(intents.iter().map(|intent| retry_save(world, "a1", intent))).await;
-        drop(partition);
+        drop(searches);
         wait_for_last_number(world, "a1", 600, 20).await;
     });
 }

@@ -151,6 +151,18 @@ impl Catalog {
             && self.tables.get_change_number(change.address)?.is_none())
     }
 
+    /// Returns those of `ids` that are neither a stored change nor a branch.
+    pub fn select_unknown_changes(&self, ids: Vec<ChangeId>) -> Result<Vec<ChangeId>> {
+        let (_session, mut unknown_ids) = (self.enter_session()?, Vec::new());
+        for id in ids {
+            let lookup = self.tables.find_version(id.get_version_id(0), |_| Ok(()))?;
+            if lookup.into_option().is_none() && self.tables.find_branch(id).is_none() {
+                unknown_ids.push(id);
+            }
+        }
+        Ok(unknown_ids)
+    }
+
     /// Returns those of the first `limit` unnumbered changes that are in `depot`, if one is given.
     pub fn list_unnumbered_changes(
         &self,

@@ -33,7 +33,7 @@ const LINK_CACHE_BYTES: usize = 512 * LINK_WEIGHT_BYTES as usize;
 
 /// With a large enough cache, a read rebuilds a content up to this size whole. A part of such a
 /// content often needs most frames of the snapshot.
-const WHOLE_BYTES_MAX: u64 = 16 << 20;
+pub(super) const WHOLE_BYTES_MAX: u64 = 16 << 20;
 /// An insert keeps a content of up to the capacity divided by this, as the base of the next edit.
 /// That share is also set aside for the buffers of replaced heads.
 const HEAD_CAPACITY_DIVISOR: u64 = 8;

@@ -7,12 +7,18 @@ use bytes::Bytes;
 use deltastore_delta::{Encoding, PART_BYTES, compute_hash};
 use deltastore_model::{Content, ContentHash, StorageKey};
 
-use super::cache::{CacheItem, OpenChain, OpenLinks, Part};
+use super::cache::{CacheItem, OpenChain, OpenLinks, Part, WHOLE_BYTES_MAX};
 use super::chain::{StoredChain, check_rebuilt_hash};
 use super::damage::is_damage;
 use super::record::{ContentId, Entry};
 use super::{ContentInfo, ContentStore};
 use crate::{Result, StoreError};
+
+fn open_links(chain: &StoredChain) -> Result<Arc<OpenLinks>> {
+    let (content, depth) = (chain.get_content(0), chain.get_depth());
+    let encodings = chain.encodings.clone();
+    Ok(Arc::new(OpenLinks { content, depth, epoch: chain.epoch, encodings }))
+}
 
 impl ContentStore {
     /// Returns up to `length` bytes from `offset`, and the depth of the stored form.
@@ -44,6 +50,26 @@ impl ContentStore {
         // A caller that keeps a slice would keep all of a large content in memory.
         let is_copied = part.content.size > PART_BYTES && bytes.len() < part.bytes.len();
         Ok((if is_copied { Bytes::copy_from_slice(&bytes) } else { bytes }, part.depth))
+    }
+
+    /// Returns the item that a read of part `index` must rebuild, with the size of a content that takes as
+    /// long, if that is much more work than a part: a whole content, or the conversion of a token delta.
+    pub fn find_long_rebuild(
+        &self,
+        key: StorageKey,
+        Content { hash, size }: Content,
+        index: u64,
+    ) -> Result<Option<(CacheItem, u64)>> {
+        let is_cached = |item| self.caches.items.get_item::<Part>(((key, hash), item)).is_some();
+        if size <= PART_BYTES || is_cached(CacheItem::Whole) {
+            return Ok(None);
+        } else if self.caches.is_whole(size) {
+            return Ok(Some((CacheItem::Whole, size)));
+        }
+        let item = CacheItem::Part(index);
+        let needs_conversion = !is_cached(item)
+            && self.open_chain(key, hash)?.links.encodings.iter().any(|link| link.is_token_delta());
+        Ok(needs_conversion.then_some((item, size.min(WHOLE_BYTES_MAX))))
     }
 
     /// Returns whether a content is cached whole and is stored as a token delta. Its bytes are then
@@ -124,6 +150,11 @@ impl ContentStore {
         })
     }
 
+    fn open_chain(&self, key: StorageKey, hash: ContentHash) -> Result<Arc<OpenChain>> {
+        let id = ContentId::new(key, hash);
+        self.caches.get_or_open_chain(id, || self.use_chain(key, hash, open_links))
+    }
+
     /// Reads through the cached chain. If that fails, the chain is loaded again, because it may
     /// predate a repair.
     fn rebuild_range(
@@ -134,18 +165,13 @@ impl ContentStore {
         length: usize,
     ) -> Result<(Bytes, u8)> {
         let id = ContentId::new(key, hash);
-        let open_links = |chain: &StoredChain| {
-            let (content, depth) = (chain.get_content(0), chain.get_depth());
-            let encodings = chain.encodings.clone();
-            Ok(Arc::new(OpenLinks { content, depth, epoch: chain.epoch, encodings }))
-        };
         let read_chain = |chain: &OpenChain| -> Result<(Bytes, u8)> {
             let mut bytes = vec![0; length];
             chain.view.read_range(offset, &mut bytes)?;
             self.rebuilt_bytes.fetch_add(length as u64, Ordering::Relaxed);
             Ok((bytes.into(), chain.links.depth))
         };
-        let cached = self.caches.get_or_open_chain(id, || self.use_chain(key, hash, open_links))?;
+        let cached = self.open_chain(key, hash)?;
         match read_chain(&cached) {
             Err(error) if is_damage(&error) => {}
             // A recovery can reuse the addresses that the chain refers to.

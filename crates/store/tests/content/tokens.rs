@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use deltastore_delta::{EncodeOptions, Encoding, TokenForm, encode_token_delta};
+use deltastore_model::Content;
+use deltastore_store::cache::{CacheItem, ContentCache};
 use deltastore_store::{
     ContentInput, ContentOptions, ContentStore, DeltaKinds, Encoded, StoreError,
 };
@@ -105,6 +107,31 @@ fn plain_deltas_of_a_large_content_become_token_deltas_that_serve_ranges() {
         assert!(range == target[1_000_000..1_090_000] && depth <= 16);
         assert!(is_stored_as_tokens(&store, target));
     }
+}
+
+#[test]
+fn only_the_conversion_of_a_part_and_the_rebuild_of_a_whole_content_are_long() {
+    let versions = create_compressed_history(2 * MIB, 2);
+    let size = versions[1].len() as u64;
+    let list_rebuilds = |options| {
+        let mut store = Fixture::with_options(0, options);
+        store.insert_history(KEY, &versions);
+        store.rebuild_index();
+        let find = |bytes: &[u8]| {
+            let content = Content { hash: compute_hash(bytes), size: bytes.len() as u64 };
+            store.find_long_rebuild(KEY, content, 1).unwrap()
+        };
+        let rebuilds = [find(&versions[0]).map(|(item, _)| (item, size)), find(&versions[1])];
+        store.read_range(KEY, compute_hash(&versions[1]), MIB as u64, MIB).unwrap();
+        assert!(find(&versions[1]).is_none());
+        rebuilds
+    };
+    let cache_options = |capacity_bytes| ContentOptions {
+        cache: ContentCache::new(capacity_bytes),
+        ..create_options()
+    };
+    assert!(list_rebuilds(cache_options(4 * MIB)) == [None, Some((CacheItem::Part(1), size))]);
+    assert!(list_rebuilds(cache_options(64 * MIB)) == [Some((CacheItem::Whole, size)); 2]);
 }
 
 #[test]
