@@ -244,8 +244,8 @@ BUGS: dict[str, tuple[str, list[Edit]]] = {
         [
             (
                 "store/src/catalog/numbers.rs",
-                "last.as_of.max(addresses.end)",
-                "addresses.end",
+                "last.as_of.max(version_end)",
+                "version_end",
             )
         ],
     ),
@@ -462,6 +462,32 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
             "handed_off_members_outlast_minutes_and_a_crash",
         ],
         [("cluster/src/settings.rs", "retains_superseded: true", "retains_superseded: false")],
+    ),
+    "write-error-is-damage": (
+        ["io_error_during_the_purge_of_a_base_keeps_its_dependant"],
+        [
+            ("store/src/content/chain.rs", "if is_loaded && link", "if false && is_loaded && link"),
+            (
+                "store/src/content/purge.rs",
+                "Ok(_) | Err(StoreError::NotFound) => {}",
+                "Ok(_) | Err(StoreError::NotFound) => _ = damaged_hashes.insert(hash),",
+            ),
+        ],
+    ),
+    "count-emptied-replicas": (
+        [
+            "emptied_and_lagging_replica_do_not_hide_a_save",
+            "emptied_and_lagging_replica_do_not_choose_an_epoch_again",
+        ],
+        [("cluster/src/recovery_stage.rs", "2 * lost_count >= count", "lost_count <= count")],
+    ),
+    "drain-without-a-failed-disk": (
+        ["draining_node_stays_until_its_failed_disk_has_returned_or_is_repaired"],
+        [("cluster/src/membership/driver.rs", "if !has_absent_disk {", "if true {")],
+    ),
+    "join-without-records": (
+        ["small_site_serves_saves_while_a_new_node_copies_the_catalog"],
+        [("cluster/src/membership/driver.rs", "list_joiners(site, 2)", "list_joiners(site, 0)")],
     ),
     "purge-skips-spares": (
         ["purge_erases_spare_copies_also_those_of_an_earlier_start"],
@@ -798,7 +824,7 @@ def check_reverted_fix(name: str) -> bool:
     test_names, edits = REVERTED_FIXES[name]
     copy_sources(edits)
     arguments = ["--test", "scenarios", "--", *test_names]
-    failures = count_matches("test", arguments, r"^test (?:\w+::)?(\w+) \.\.\. FAILED")
+    failures = count_matches("test", arguments, r"^test (?:\w+::)*(\w+) \.\.\. FAILED")
     for test_name in test_names:
         verdict = "caught" if test_name in failures else "MISSED"
         print(f"{name}: {verdict} by {test_name}", flush=True)

@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
+use deltastore_cluster::Settings;
 use deltastore_model::{CopySource, ErrorCode, FilePath, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in};
+use deltastore_simulation::request_kind::EXPORT_CONTENTS;
 use deltastore_simulation::{Intent, IntentEntry, Machine, World};
 
 use crate::support::*;
@@ -312,5 +314,29 @@ fn pending_erasure_is_no_pending_replication() {
             (counts != (1, 0)).then(|| format!("counts={counts:?}"))
         };
         world.wait_until_clear(find_obstacle).await;
+    });
+}
+
+/// Fails each of the first disk operations of a node that learns of a purge, while no repair is possible.
+#[test]
+fn io_error_during_the_purge_of_a_base_keeps_its_dependant() {
+    let configure = |settings: &mut Settings| settings.inline_bytes_max = 700;
+    check_configured_scenario(&[1, 1, 1], configure, async |world| {
+        let machine = world.get_machine("a1");
+        for index in 0..30 {
+            let (versions, _) = save_history(world, "a1", 2).await;
+            world.wait_until_settled().await;
+            let isolation = isolate_site(world, "a");
+            while world.purge_version(&world.get_machine("b1"), &versions[0]).await.is_err() {}
+            let _block = world.block_messages(|message| message.request_kind == EXPORT_CONTENTS);
+            machine.disk.fail_operations(index..index + 1);
+            drop(isolation);
+            let is_erased =
+                || machine.get_status().is_some_and(|status| status.erased_count > index);
+            world.wait_until_clear(|| (!is_erased()).then(|| format!("index={index}"))).await;
+            machine.disk.fail_operations(0..0);
+            let sites = world.find_durable_sites(&versions[1..]);
+            assert!(sites.contains(&machine.site), "the error at index={index} has lost a version");
+        }
     });
 }
