@@ -115,6 +115,7 @@ impl StatusReporter {
         let (numbering, loss) = (self.depot_log.get_status(), self.lost.get_summary());
         let content_disks = if disks.len() > 1 { &disks[1..] } else { &disks[..] };
         let has_state = |state| content_disks.iter().any(|disk| disk.state == state);
+        let uptime = self.start_time.elapsed();
         StatusReply {
             name: self.rpc.name.clone(),
             site: self.rpc.site_name.clone(),
@@ -165,13 +166,13 @@ impl StatusReporter {
             erased_count,
             unnamed_bytes: self.unnamed.get_stored_bytes(),
             parity_bytes: self.parity.get_disk_bytes(),
-            parity_lag_ms: self.parity.get_lag(&view).map(|lag| lag.as_millis() as u64),
+            parity_lag_ms: self.parity.get_lag(&view, uptime).map(|lag| lag.as_millis() as u64),
             has_parity_gap: self.parity.has_gap(&view, self.eraser.get_erased_count()),
             parity_decoded_bytes: self.parity_rebuild.get_decoded_bytes(),
             is_restoring: self.rpc.history.is_restoring(),
             is_abandoned,
             split_site,
-            uptime_ms: self.start_time.elapsed().as_millis() as u64,
+            uptime_ms: uptime.as_millis() as u64,
         }
     }
 

@@ -1,9 +1,11 @@
 """A site rebuilds an erased node from its own parity, which obeys purges."""
 
+import os
+import subprocess
 import time
 from random import Random
 
-from cluster import gather_results, wait_until
+from cluster import find_binary, gather_results, wait_until
 from failures.test_disks import configure_disks, create_disks, save_histories, wait_for_disks
 from operations import MIB, open_dev, run_cli
 
@@ -103,3 +105,20 @@ async def test_parity_that_returns_from_before_a_purge_is_erased():
         cluster.restart_nodes([parity_node])
         await wait_until(lambda: cluster.find_status_problem(cluster.nodes, erased_count=1))
         assert not any(map(list_files_with_secret, cluster.nodes))
+
+
+def read_status_text(client):
+    variables = {"DELTASTORE_URL": client.url, "DELTASTORE_TOKEN": client.token}
+    command = [find_binary(), "cluster", "status", "--wait", "90"]
+    return subprocess.check_output(command, env=os.environ | variables, text=True)
+
+
+async def test_status_names_no_lag_until_parity_covers_the_older_contents():
+    # The first complete update needs a second poll.
+    async with open_dev("--set", "settings.parity_interval_s=3600", sites=2, nodes=3) as cluster:
+        output = read_status_text(cluster.nodes[0].client)
+        assert output.count("may lack contents of any age") == 2 and "behind" not in output
+    async with open_dev(*SHORT_INTERVAL, sites=2, nodes=3) as cluster:
+        await wait_until_covered(cluster)
+        output = read_status_text(cluster.nodes[0].client)
+        assert output.count("s behind") == 2 and "may lack" not in output

@@ -241,7 +241,8 @@ pub fn list_problems(reply: &ClusterReply) -> Vec<String> {
             problems.push(format!("site {} is moving catalog replicas", site.name));
         } else if !site.is_placed() {
             problems.push(format!(
-                "site {} moves catalog replicas once their nodes and all active sites are up",
+                "site {} moves catalog replicas once their nodes and all active sites are up, and a \
+                 new replica at a site of one or two has copied the catalog",
                 site.name
             ));
         }
@@ -324,6 +325,12 @@ fn describe_parity<'a>(statuses: impl Iterator<Item = &'a StatusReply>) -> Optio
     let statuses = Vec::from_iter(statuses);
     let lag_ms = statuses.iter().filter_map(|status| status.parity_lag_ms).max()?;
     let size = format_bytes(statuses.iter().map(|status| status.parity_bytes).sum());
+    if statuses.iter().any(|status| status.parity_lag_ms == Some(status.uptime_ms)) {
+        return Some(format!(
+            "{size} of the free space hold parity, which may lack contents of any age until it has \
+             followed a start, a loss or a move"
+        ));
+    }
     let lag = format_duration(lag_ms.div_ceil(1000));
     let has_gap = statuses.iter().any(|status| status.has_parity_gap);
     let gap = if has_gap { ", and covers less until it has followed a purge" } else { "" };

@@ -55,8 +55,6 @@ pub(crate) struct ParityStores {
     /// The pieces of the edits in progress, from before they are read.
     #[new(default)]
     pub(super) edited_pieces: Mutex<Vec<Piece>>,
-    #[new(value = "Instant::now()")]
-    start_time: Instant,
 }
 
 impl ParityStores {
@@ -64,11 +62,11 @@ impl ParityStores {
         self.store.get_set().disks.iter().map(|disk| disk.parity.get_disk_bytes()).sum()
     }
 
-    /// Returns an upper bound of the age of what this node has yet to cover, or else its uptime.
-    pub fn get_lag(&self, view: &View) -> Option<Duration> {
+    /// Returns an upper bound of the age of what this node has yet to cover, or else `uptime`.
+    pub fn get_lag(&self, view: &View, uptime: Duration) -> Option<Duration> {
         self.interval.filter(|_| has_parity(view.get_site()))?;
         let time = self.get_covered_time(view).filter(|_| self.uninformed_nodes.lock().is_empty());
-        Some(time.unwrap_or(self.start_time).elapsed())
+        Some(time.map_or(uptime, |time| time.elapsed()))
     }
 
     /// A node that keeps no parity has nothing to reconcile.
@@ -82,7 +80,7 @@ impl ParityStores {
     /// Returns whether a purge may have left contents uncovered that are older than the lag. The lag
     /// omits those, or it would stand still for as long as purges follow each other.
     pub fn has_gap(&self, view: &View, erased_count: usize) -> bool {
-        self.get_lag(view).is_some()
+        self.get_lag(view, Duration::ZERO).is_some()
             && (erased_count < self.purged.get_count()
                 || self.count_purged_stripes()
                     != self.recovered_stripe_count.load(Ordering::SeqCst))
