@@ -135,3 +135,32 @@ fn damaged_chunk_of_a_batch_is_followed_by_the_intact_content() {
 fn checker_reports_a_damaged_chunk_outside_a_corruption() {
     read_damaged_content(|_| {});
 }
+
+/// The checker of deadlines reports a batch that takes over 10 s.
+async fn check_timely_failure(world: &World, versions: &[Version]) {
+    let results = world.read_batch(&world.get_machine("a1"), versions).await.unwrap();
+    assert!(results.iter().all(Result::is_err), "results={results:?}");
+}
+
+#[test]
+fn batch_at_a_node_that_has_not_read_the_purges_fails_in_time() {
+    check_scenario(&[1, 1], async |world| {
+        let versions = save_owned_files(world, "a1", 8).await;
+        let _isolation = isolate_site(world, "a");
+        world.get_machine("a1").disk.close_handles();
+        sleep_ms(1000).await;
+        check_timely_failure(world, &versions).await;
+    });
+}
+
+#[test]
+fn batch_whose_gathered_and_single_reads_stall_in_turn_fails_in_time() {
+    let configure = |settings: &mut Settings| settings.spare_bytes_max = 0;
+    check_configured_scenario(&[3, 1], configure, async |world| {
+        let versions = save_owned_files(world, "a2", 3).await;
+        let _delay = world.delay_messages(|message| {
+            [READ_CHUNK, READ_SHORT_CHUNKS].contains(&message.request_kind)
+        });
+        check_timely_failure(world, &versions).await;
+    });
+}

@@ -1,0 +1,8 @@
+# A batched read took 2 s for each version to fail
+
+- **Found by** simulation seed 500000610612, and its second form by reading that code.
+- **Symptom.** At a node that had not read the purges since its start, a batch of six short contents had no answer after 10 s. Beside stalled reads, one took 16 s.
+- **Cause.** The batch checked its versions in series, and each check waited for the purges. And the single reads after a failed call to the owner began a timeout of their own.
+- **Fix.** It waits for the purges once, and all of its reads share one deadline.
+- **Cost.** One more timer for each content that is read by itself.
+- **Tests.** `batch_at_a_node_that_has_not_read_the_purges_fails_in_time` and `batch_whose_gathered_and_single_reads_stall_in_turn_fails_in_time`.
