@@ -57,6 +57,8 @@ const RELATED_SHARE_DIVISOR: u64 = 4;
 
 /// Fewer chunks of compressed bytes may be a header or a directory.
 const RAW_CHUNK_COUNT_MIN: u64 = 32;
+/// The header of a block changes fewer consecutive chunks.
+const LONG_RANGE_CHUNK_COUNT: usize = 16;
 
 struct Evidence {
     runs: Vec<Run>,
@@ -119,6 +121,17 @@ fn compare_files(
     })
 }
 
+/// Returns whether the edited file has the start of a range that `newer` has added: of the first after its header,
+/// or of a long one. Other kept chunks prove little. Two edits that shift the rest of a file equally share whatever
+/// its format writes at fixed intervals, and the rest of a compressed stream.
+fn keeps_start_of_change(newer: &ChunkedFile, counts: &ChunkCounts) -> bool {
+    let counts = Vec::from_iter(newer.chunks.iter().skip(1).map(|chunk| counts[&chunk.hash]));
+    let ranges = counts.split(|[older, ..]| *older > 0).filter(|range| !range.is_empty());
+    let mut kept_counts =
+        ranges.map(|range| range.iter().take_while(|[.., edited]| *edited > 0).count());
+    kept_counts.next() != Some(0) || kept_counts.any(|count| count >= LONG_RANGE_CHUNK_COUNT)
+}
+
 /// The usual case, which needs no shingles: most added chunks are kept, and almost none is restored.
 fn keeps_most_chunks(counts: &ChunkCounts) -> bool {
     let [kept, only_newer, restored] = [KEPT, NEWER, RESTORED].map(count_combinations(counts));
@@ -130,11 +143,12 @@ fn keeps_most_chunks(counts: &ChunkCounts) -> bool {
 fn keeps_raw_change(edited: &ChunkedFile, older: &ChunkedFile, newer: &ChunkedFile) -> bool {
     let counts = count_chunks([older, newer, edited]);
     let [kept, restored] = [KEPT, RESTORED].map(count_combinations(&counts));
-    keeps_most_chunks(&counts) || (restored == 0 && kept >= RAW_CHUNK_COUNT_MIN)
+    keeps_start_of_change(newer, &counts)
+        && (keeps_most_chunks(&counts) || (restored == 0 && kept >= RAW_CHUNK_COUNT_MIN))
 }
 
 fn restores_shingles(files: [&ChunkedFile; 3], counts: ChunkCounts) -> io::Result<bool> {
-    if keeps_most_chunks(&counts) {
+    if keeps_start_of_change(files[1], &counts) && keeps_most_chunks(&counts) {
         return Ok(false);
     }
     let lengths = files.map(ChunkedFile::count_shingles);
@@ -307,6 +321,46 @@ mod tests {
             ..Default::default()
         };
         assert!(files.is_suspected(directory.path()).unwrap());
+    }
+
+    /// Returns a gzip file whose stored blocks have 16 KiB of `content` each. Its checksum is wrong.
+    fn store_in_gzip(content: &[u8]) -> Vec<u8> {
+        let mut bytes = b"\x1f\x8b\x08\0\0\0\0\0\0\x03".to_vec();
+        for block in content.chunks(1 << 14) {
+            let length = block.len() as u16;
+            bytes.extend(
+                [&[0][..], &length.to_le_bytes(), &(!length).to_le_bytes(), block].concat(),
+            );
+        }
+        [&bytes[..], b"\x01\0\0\xff\xff", &[0; 8]].concat()
+    }
+
+    #[test]
+    fn two_insertions_of_equal_length_hide_no_stale_edit() {
+        let insert_record = |content: &[u8], offset: usize, seed| {
+            [&content[..offset], &create_bytes(seed, 2000), &content[offset..]].concat()
+        };
+        let directory = tempfile::tempdir().unwrap();
+        for (size, encode) in
+            [(24 << 20, <[u8]>::to_vec as fn(&[u8]) -> _), (3 << 20, store_in_gzip)]
+        {
+            let write_file = |name: &str, content: &[u8]| {
+                std::fs::write(directory.path().join(name), encode(content)).unwrap();
+                directory.path().join(name)
+            };
+            let older = create_bytes(1, size);
+            let newer = insert_record(&older, 900_000, 2);
+            for (loaded, expected) in [(&older, true), (&newer, false)] {
+                let files = ComparedFiles {
+                    edited: write_file("edited", &insert_record(loaded, 700_000, 3)),
+                    older: vec![write_file("older", &older)],
+                    newer: vec![write_file("newer", &newer)],
+                    size: size as u64,
+                    ..Default::default()
+                };
+                assert_eq!(files.is_suspected(directory.path()).unwrap(), expected, "size={size}");
+            }
+        }
     }
 
     #[cfg(target_os = "linux")]

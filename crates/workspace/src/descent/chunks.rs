@@ -16,7 +16,11 @@ use super::zstandard::{decompress_file, open_decoder};
 /// The mean chunk length grows with the file, to keep about this many chunks.
 const CHUNK_COUNT: u64 = 1 << 16;
 const MEAN_CHUNK_BYTES_MIN: u64 = 64;
+/// A chunk has at most this multiple of the mean length, and at most `PART_BYTES`.
+const CHUNK_LENGTH_FACTOR: u64 = 8;
 pub const PART_BYTES: u64 = 1 << 20;
+/// A part that one thread chunks has about this many chunks at least, so that joining the parts costs little.
+const PART_CHUNK_COUNT_MIN: u64 = 128;
 /// Bounds the memory of a comparison by lines.
 const SHORT_TEXT_BYTES_MAX: u64 = 1 << 20;
 /// Shingle `n` ends at byte `n`. This many zeros precede and follow a file.
@@ -89,14 +93,41 @@ impl ChunkedFile {
         let form = uses_tokens.then(|| TokenForm::scan(content.clone())).transpose()?;
         let file = Self { content, form, chunks: Vec::new() };
         let expansion = if parameters.form == Form::Decompressed { EXPANSION_MEAN } else { 1 };
-        let mean_bytes =
-            (expansion * parameters.nominal_size / CHUNK_COUNT).max(MEAN_CHUNK_BYTES_MIN);
-        let parts = map_in_parallel(0..file.count_shingles().div_ceil(PART_BYTES), |index| {
-            let shingles = index * PART_BYTES..file.count_shingles().min((index + 1) * PART_BYTES);
-            file.read_shingles(&shingles, |bytes| split_part(bytes, shingles.start, mean_bytes))
-        })?;
-        let chunks = parts.into_iter().flatten().collect();
+        let mean_bytes = (expansion * parameters.nominal_size / CHUNK_COUNT)
+            .clamp(MEAN_CHUNK_BYTES_MIN, PART_BYTES / CHUNK_LENGTH_FACTOR);
+        let chunks =
+            file.split_file(mean_bytes, PART_BYTES.max(PART_CHUNK_COUNT_MIN * mean_bytes))?;
         Ok(Self { chunks, ..file })
+    }
+
+    /// Returns the chunks that one pass from the start would give. They must not depend on `part_bytes`: two
+    /// edits that shift the rest of a file equally would share the chunks at each fixed offset.
+    fn split_file(&self, mean_bytes: u64, part_bytes: u64) -> io::Result<Vec<Chunk>> {
+        let shingle_count = self.count_shingles();
+        let parts = map_in_parallel(0..shingle_count.div_ceil(part_bytes), |index| {
+            let shingles = index * part_bytes..shingle_count.min((index + 1) * part_bytes);
+            let mut chunks = self.read_shingles(&shingles, |bytes| {
+                Vec::from_iter(split_part(bytes, shingles.start, mean_bytes))
+            })?;
+            chunks.pop_if(|_| shingles.end < shingle_count);
+            io::Result::Ok(chunks)
+        })?;
+        let mut chunks = Vec::with_capacity(parts.iter().map(|part| part.len() + 2).sum());
+        let (mut parts, mut start) = (parts.into_iter().flatten().peekable(), 0);
+        while start < shingle_count {
+            while parts.next_if(|chunk| chunk.shingles.start < start).is_some() {}
+            let chunk = match parts.next_if(|chunk| chunk.shingles.start == start) {
+                Some(chunk) => chunk,
+                None => {
+                    let end = shingle_count.min(start + CHUNK_LENGTH_FACTOR * mean_bytes);
+                    let split_first = |bytes: &[u8]| split_part(bytes, start, mean_bytes).next();
+                    self.read_shingles(&(start..end), split_first)?.expect("start is below end")
+                }
+            };
+            start = chunk.shingles.end;
+            chunks.push(chunk);
+        }
+        Ok(chunks)
     }
 
     /// Like `new`. A large Zstandard file is decompressed into `directory`.
@@ -146,21 +177,21 @@ impl ChunkedFile {
 }
 
 /// Returns the chunks of `bytes`, whose first shingle has the offset `start` in its file.
-fn split_part(mut bytes: &[u8], mut start: u64, mean_bytes: u64) -> Vec<Chunk> {
+fn split_part(mut bytes: &[u8], mut start: u64, mean_bytes: u64) -> impl Iterator<Item = Chunk> {
     let (threshold, length_min) = (u64::MAX - u64::MAX / mean_bytes, mean_bytes as usize / 4);
-    let mut chunks = Vec::with_capacity(bytes.len() / mean_bytes as usize + 1);
-    while bytes.len() > hashes::PADDING_BYTES {
-        let longest = &bytes[..bytes.len().min(8 * mean_bytes as usize + hashes::PADDING_BYTES)];
+    let length_max = (CHUNK_LENGTH_FACTOR * mean_bytes) as usize;
+    std::iter::from_fn(move || {
+        let longest = &bytes[..bytes.len().min(length_max + hashes::PADDING_BYTES)];
         let length =
             match longest.get(length_min..).and_then(|rest| find_hash_above(rest, threshold)) {
                 Some(index) => length_min + index + 1,
-                None => longest.len() - hashes::PADDING_BYTES,
+                None => longest.len().checked_sub(hashes::PADDING_BYTES).filter(|&n| n > 0)?,
             };
         let hash = xxhash_rust::xxh3::xxh3_64(&bytes[..length + hashes::PADDING_BYTES]);
-        chunks.push(Chunk { hash, shingles: start..start + length as u64 });
-        (bytes, start) = (&bytes[length..], start + length as u64);
-    }
-    chunks
+        let shingles = start..start + length as u64;
+        (bytes, start) = (&bytes[length..], shingles.end);
+        Some(Chunk { hash, shingles })
+    })
 }
 
 /// By hash, how often each of three files has a chunk.
@@ -173,4 +204,24 @@ pub fn count_chunks(files: [&ChunkedFile; 3]) -> ChunkCounts {
         file.chunks.iter().for_each(|chunk| counts.entry(chunk.hash).or_default()[index] += 1);
     }
     counts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_do_not_depend_on_the_length_of_the_parts() {
+        let mut bytes = vec![0; 100_000];
+        blake3::Hasher::new().finalize_xof().fill(&mut bytes);
+        bytes[30_000..60_000].fill(0);
+        let file = ChunkedFile { content: Arc::new(bytes), form: None, chunks: Vec::new() };
+        let list_chunks = |part_bytes| {
+            let chunks = file.split_file(64, part_bytes).unwrap().into_iter();
+            Vec::from_iter(chunks.map(|chunk| (chunk.hash, chunk.shingles)))
+        };
+        for part_bytes in [10, 500, 4096, 100_000] {
+            assert_eq!(list_chunks(part_bytes), list_chunks(PART_BYTES), "part_bytes={part_bytes}");
+        }
+    }
 }
