@@ -10,3 +10,12 @@
 | 7032556 | an undone line is back | The file had two names, which the checker exempts. It told them by their first lines, and the user had edited one of those | It tells them by their names |
 | 6119644 | an undone line is back | Keeping a file against its deletion dropped the undo before that | [A merge with the last content](kept-file-drops-edits-before-deletion.md) |
 | 9012732 | an undone line is back | As for 7101834, and `resolve` stored the copy without its source | [An atomic rename](failed-resolve-into-duplicates-edit.md) |
+
+## Review of the three changes to the model
+
+A model that had written none of them compared each with the code before it.
+
+- **7002221** changes only the user, who now takes the edit wherever `resolve` would delete the file by the manual. No check changed.
+- **7007171** exempts one exact line that no user writes. It is as strict.
+- **7032556** is as strict, since users undo edits only in the seeds in which a name tells its file. But both forms exempted a file with several names entirely. Now one of its names must lack the undone line.
+- The same commit made `check_save` skip every refused save. A later one narrowed that to the refusals that name `--trust-parents`.

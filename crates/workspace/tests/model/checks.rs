@@ -369,11 +369,14 @@ impl Model {
             );
             assert!(lost_lines.is_empty(), "lost_lines={lost_lines:?}");
             for line in &self.undone_lines {
-                let is_forked = |path: &String| {
-                    contents.keys().filter(|other| other.ends_with(get_identity(path))).count() > 1
+                // Of a file with several names, the undo has changed only one.
+                let is_undone = |path: &String| {
+                    let mut names =
+                        contents.iter().filter(|(n, _)| n.ends_with(get_identity(path)));
+                    names.any(|(_, text)| !text.contains(line))
                 };
                 let has_line =
-                    contents.iter().any(|(path, text)| text.contains(line) && !is_forked(path));
+                    contents.iter().any(|(path, text)| text.contains(line) && !is_undone(path));
                 assert!(!has_line, "the undone line={line} is back");
             }
         }
