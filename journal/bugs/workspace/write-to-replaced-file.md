@@ -17,7 +17,7 @@
 ## Limits
 
 A file is kept for 7 days, and only the newest 2,000 files and 4 GiB stay. One command keeps no more than that, so that a large sync does not need twice the space.
-A file below a mount point is not kept, nor is one on a volume with neither an exchange nor hard links. A kill between the exchange and the next rename also drops it.
+Any limit leaves a later write, which the expected failure `a_write_by_an_unseen_program_is_kept_after_any_time` shows. A file on a volume with neither an exchange nor hard links is not kept. A kill between the exchange and the next rename also drops it.
 
 ## Why `save` cannot always refuse a partly written file
 

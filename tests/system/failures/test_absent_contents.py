@@ -116,6 +116,22 @@ async def test_rm_keeps_the_last_copy_of_a_lost_content_until_save_repairs_it(tm
         await run_cli(admin, "rm", "lost", cwd=tmp_path)
 
 
+# Not strict, because a background job may read the content and notice the loss.
+@pytest.mark.xfail(strict=False, reason="a known issue")
+async def test_rm_keeps_the_last_copy_of_a_lost_content_that_no_node_has_noticed(tmp_path):
+    async with open_dev(sites=2) as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/lost", Random(1).randbytes(5 * MIB))
+        await run_cli(admin, "clone", "game", tmp_path)
+        await cluster.wait_until_converged()
+        for node in cluster.nodes:
+            (path,) = node.data_directory.glob("content-*.large")
+            with path.open("r+b") as file:
+                file.write(bytes(path.stat().st_size))
+        await run_cli(admin, "rm", "lost", cwd=tmp_path)
+        assert [path for path in tmp_path.rglob("lost") if path.is_file()]
+
+
 @pytest.mark.parametrize("options", [(), ("--exact",), ("--change", "1")])
 async def test_sync_keeps_the_last_copy_of_a_lost_content(tmp_path, options):
     async with open_dev(sites=2) as cluster:

@@ -238,15 +238,19 @@ fn a_forced_exact_sync_removes_unreadable_files_and_a_linked_ignore_file() {
     assert_eq!(farm.take_snapshot(), ann.take_snapshot());
 }
 
+/// Makes the volume of the current directory look like ext4 with `data=writeback`.
+const WRITEBACK_SCRIPT: &str = "mount -t tmpfs none /sys; mount -t tmpfs none /proc/fs
+    mkdir -p /sys/dev/block /proc/fs/ext4/disk
+    ln -s disk /sys/dev/block/$(stat -c %Hd:%Ld .)
+    echo data=writeback > /proc/fs/ext4/disk/options";
+
 #[test]
 fn sync_on_a_writeback_volume_frees_a_file_only_after_its_directory_is_synced() {
     let (_cluster, ann, bob) = start_pair(&[("art/a", "1"), ("art/b", "1")]);
-    // The mounts make the workspace's volume look like ext4 with `data=writeback`.
-    let script = r#"mount -t tmpfs none /sys; mount -t tmpfs none /proc/fs
-        mkdir -p /sys/dev/block /proc/fs/ext4/disk
-        ln -s disk /sys/dev/block/$(stat -c %Hd:%Ld .)
-        echo data=writeback > /proc/fs/ext4/disk/options
-        exec strace -fy -e trace=fsync,renameat,renameat2,unlink,unlinkat "$0" "$@""#;
+    let script = &format!(
+        r#"{WRITEBACK_SCRIPT}
+        exec strace -fy -e trace=fsync,renameat,renameat2,unlink,unlinkat "$0" "$@""#
+    );
     ann.write_file("art/a", "2");
     for arguments in [["status", "art/a"], ["rm", "art/a"]] {
         ann.run_json(&arguments, 0);
@@ -260,5 +264,27 @@ fn sync_on_a_writeback_volume_frees_a_file_only_after_its_directory_is_synced() 
         let is_synced =
             next_call.is_some_and(|line| line.contains("fsync(") && line.contains("/art>"));
         assert!(output.status.success() && is_synced, "{trace}");
+    }
+}
+
+#[test]
+fn sync_below_a_mount_point_of_a_writeback_volume_frees_a_file_only_after_its_directory_is_synced()
+{
+    let (_cluster, ann, bob) = start_pair(&[("art/a", "1"), ("art/b", "1")]);
+    ann.run_json(&["rm", "art/a"], 0);
+    ann.run_json(&["save", "-m", "change"], 0);
+    let script = format!(
+        r#"{WRITEBACK_SCRIPT}; mount --bind art art
+        exec strace -fy -e trace=fsync,close,unlinkat "$0" "$@""#
+    );
+    let wrapper = ["unshare", "--map-root-user", "--mount", "sh", "-ec", &script];
+    let output = run_wrapped(&bob, &wrapper, &["sync"]);
+    let trace = String::from_utf8_lossy(&output.stderr);
+    let mut calls = trace.lines();
+    // An open descriptor keeps the blocks allocated.
+    for [call, argument] in
+        [["unlinkat(", "/art>, \"a\""], ["fsync(", "/art>"], ["close(", "/art/a"]]
+    {
+        assert!(calls.any(|line| line.contains(call) && line.contains(argument)), "{call} {trace}");
     }
 }

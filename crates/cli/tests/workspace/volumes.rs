@@ -72,6 +72,31 @@ fn a_write_by_an_unseen_program_below_a_mount_point_is_kept_and_reported() {
 }
 
 #[test]
+fn a_write_by_an_unseen_program_below_a_bind_mount_is_kept_and_reported() {
+    let (_cluster, ann, bob) = start_pair(&FILES);
+    save_successors(&ann);
+    let script = r#"mount --bind art art; exec 3>>$backing/art/edited
+        "$0" sync; test "$(cat art/edited)" = new; printf ' edit' >&3
+        test "$("$0" status | grep ^detached | xargs)" = "detached art/edited"
+        test "$(cat art/.deltastore-temporary-replaced/*)" = "old edit""#;
+    run_on_fuse(&bob, "-o attr_timeout=0", script);
+}
+
+/// A known issue. Only a limited number of replaced files is kept, for a limited time.
+#[test]
+#[should_panic(expected = "the late write is lost")]
+fn a_write_by_an_unseen_program_is_kept_after_any_time() {
+    let (_cluster, ann, bob) = start_pair(&FILES);
+    save_successors(&ann);
+    // The name of a kept file starts with its time.
+    let script = r#"exec 3>>$backing/art/edited; "$0" sync
+        for path in .deltastore/replaced/*; do mv $path .deltastore/replaced/1-${path#*-}; done
+        "$0" status; printf ' edit' >&3
+        "$0" status | grep ^detached || { printf 'the late %s is lost' write; false; }"#;
+    run_on_fuse(&bob, LONG_CACHE, script);
+}
+
+#[test]
 fn a_replaced_file_is_kept_only_if_it_may_have_a_writer() {
     let (_cluster, ann, mut bob) = start_pair(&FILES);
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();

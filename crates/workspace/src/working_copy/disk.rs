@@ -448,6 +448,22 @@ pub mod tests {
         (directory, tree)
     }
 
+    /// A known issue. The recorded metadata stands for a program that restores every timestamp.
+    #[test]
+    #[should_panic(expected = "the edit is missed")]
+    fn an_edit_that_restores_the_change_time_is_found() {
+        let (_directory, tree) = create_tree();
+        let inspect_text = |text: &str| {
+            fs::write(tree.get_path("a"), text).unwrap();
+            tree.inspect_file("a".into(), &FileState::default(), None).unwrap()
+        };
+        let (old, new) = (inspect_text("old"), inspect_text("new"));
+        let base = Some(crate::state::file::Base { value: Some(old.value), ..Default::default() });
+        let file = FileState { base, stat: Some(new.stat), ..FileState::create_untracked("a") };
+        let local = tree.inspect_file("a".into(), &file, None).unwrap();
+        assert!(local.value == new.value, "the edit is missed");
+    }
+
     #[test]
     fn directories_that_differ_in_case_are_one() {
         let (_directory, tree) = create_tree();

@@ -50,6 +50,11 @@ pub fn reuses_blocks_early(_path: &std::path::Path) -> bool {
     false
 }
 
+#[cfg(not(target_os = "linux"))]
+pub fn find_mount_id(_directory: &std::path::Path) -> Option<u64> {
+    None
+}
+
 /// Elsewhere FAT shows by its timestamps, like any other volume without a change time.
 #[cfg(not(target_os = "linux"))]
 pub fn is_fat_volume(_directory: &std::path::Path) -> bool {

@@ -162,6 +162,18 @@ fn prepare_unlink(directory: &Directory, moved_path: &Path) {
     }
 }
 
+/// Unlinks the file `path` in place. Where `prepare_unlink` is needed, an open descriptor keeps its blocks
+/// allocated until the removal is durable.
+fn remove_entry((directory, name): (&Directory, &str), path: &Path) -> io::Result<()> {
+    let needs_sync = platform::reuses_blocks_early(path) && !path.is_symlink();
+    let file = needs_sync.then(|| File::open(path)).transpose()?;
+    directory.remove_file(name)?;
+    if file.is_some() {
+        let _ = directory.sync_entries();
+    }
+    Ok(())
+}
+
 /// Replaces `expected`, which is at `path`, and keeps it at `replaced_path` if the volume can.
 fn replace_entry(
     (directory, name): (&Directory, &str),
@@ -318,7 +330,7 @@ impl Disk {
                 let is_kept = |path: PathBuf| directory.move_file_out(name, &path).is_ok();
                 return match replaced_path.is_some_and(is_kept) {
                     true => Ok(()),
-                    false => directory.remove_file(name),
+                    false => remove_entry((directory, name), &path),
                 };
             }
             result?;

@@ -105,7 +105,11 @@ impl Disk {
 
     /// Creates the directory for the kept files on the volume of the file `location`, and returns it.
     fn create_replaced_directory(&self, location: &str) -> io::Result<String> {
-        let get_volume_id = |directory: &str| platform::get_volume_id(&self.get_path(directory));
+        // A rename cannot leave a bind mount either.
+        let get_volume_id = |directory: &str| {
+            let path = self.get_path(directory);
+            platform::get_volume_id(&path).map(|id| (id, platform::find_mount_id(&path)))
+        };
         let volume_id = get_volume_id(split_path(location).0)?;
         let mut directory = get_replaced_directory();
         if volume_id != get_volume_id("")? {

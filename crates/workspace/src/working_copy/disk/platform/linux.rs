@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 
 use deltastore_client::{FileStat, get_unread_time};
 use parking_lot::Mutex;
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, CWD, OFlags, StatxFlags};
 
 use super::descriptors::has_write_descriptor;
 
@@ -70,6 +70,12 @@ pub fn reuses_blocks_early(path: &Path) -> bool {
     };
     let has_option = || read_options().is_some_and(|options| options.contains("data=writeback"));
     *RESULTS.lock().entry(device).or_insert_with(has_option)
+}
+
+/// Returns the id of the mount that has `directory`, or `None` before Linux 5.8.
+pub fn find_mount_id(directory: &Path) -> Option<u64> {
+    let stat = rustix::fs::statx(CWD, directory, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+    (stat.stx_mask & StatxFlags::MNT_ID.bits() != 0).then_some(stat.stx_mnt_id)
 }
 
 fn list_entries(directory: PathBuf) -> impl Iterator<Item = DirEntry> {
