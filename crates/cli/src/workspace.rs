@@ -199,6 +199,8 @@ fn run_status(
     if lists_ignored {
         report.ignored = Some(commands::list_ignored_paths(&session.workspace, &selection)?);
     }
+    // A pager can block the output for any time.
+    drop(session.workspace);
     session.printer.print_status(&report)
 }
 

@@ -177,6 +177,9 @@ pub struct EditReport {
     pub updated: Vec<String>,
     pub failures: Vec<Failure>,
     pub locks: LockNotices,
+    /// Whether it has only removed files that were never saved, which leaves nothing to save.
+    #[serde(skip)]
+    pub removes_only_new_files: bool,
 }
 
 #[derive(Debug, Serialize)]

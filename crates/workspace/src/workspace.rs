@@ -172,6 +172,8 @@ impl Workspace {
         let root = locate_root(directory)?;
         let lock = match try_lock(&root, Duration::ZERO) {
             Err(Error::Io { source, .. }) if is_write_denied(&source) => None,
+            // A pending switch may be the running command.
+            Ok(None) => return Self::open_root(&root, None),
             result => result?,
         };
         let workspace = Self::open_root(&root, lock)?;
@@ -180,8 +182,7 @@ impl Workspace {
 
     /// Returns a snapshot with the state that is committed now.
     pub(crate) fn open_snapshot(&self) -> Result<Self> {
-        let workspace = Self::open_root(self.get_root(), None)?;
-        check_command(&workspace, Command::Inspect).map(|()| workspace)
+        Self::open_root(self.get_root(), None)
     }
 
     fn open_root(root: &Path, lock: Option<File>) -> Result<Self> {

@@ -1,5 +1,6 @@
 //! `.deltastore/cache/`: the contents that the check for stale edits needs, and what the client library keeps for
-//! later transfers of this workspace. All of it is checked before use, and may be removed.
+//! later transfers of this workspace. All of it is checked before use, and may be removed. A merged text cannot
+//! be downloaded, so it stays in `.deltastore/unsaved/` until it is saved or replaced.
 
 use std::fs::{self, File};
 use std::io;
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 use deltastore_model::{Content, ContentHash};
 use deltastore_system::remove_oldest_files;
 
+use crate::state::replacements::Replacement;
 use crate::working_copy::disk::inspect::hash_file;
 
 /// Beyond this total, the files that were written last stay.
@@ -41,11 +43,26 @@ impl WorkspaceCache {
         self.directory.join("written").join(hash.to_string())
     }
 
-    /// Keeps `text`, which has `hash`, and which a command writes to a working file.
+    fn get_unsaved_path(&self, hash: ContentHash) -> PathBuf {
+        self.directory.with_file_name("unsaved").join(hash.to_string())
+    }
+
+    /// Keeps `text`, which has `hash`, and which a command writes to a working file, until `release_written_text`.
     pub fn keep_written_text(&self, text: &[u8], hash: ContentHash) -> io::Result<()> {
-        let path = self.get_written_path(hash);
+        let path = self.get_unsaved_path(hash);
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         fs::write(path, text)
+    }
+
+    /// Moves the text that `record` has written, if any, to the files that may be evicted.
+    pub fn release_written_text(&self, record: &Replacement) {
+        if let (Some(Content { hash, .. }), None) =
+            (record.written_content, &record.written_version)
+        {
+            let path = self.get_written_path(hash);
+            let _ = path.parent().map(fs::create_dir_all);
+            let _ = fs::rename(self.get_unsaved_path(hash), path);
+        }
     }
 
     /// Returns where to keep a replaced working file with `content`, unless the files of this command,
@@ -62,7 +79,8 @@ impl WorkspaceCache {
 
     /// Returns the unchecked result of `keep_written_text` or of `reserve_file`.
     pub fn find_written_file(&self, content: Content) -> Option<PathBuf> {
-        Some(self.get_written_path(content.hash)).filter(|path| path.is_file())
+        let paths = [self.get_unsaved_path(content.hash), self.get_written_path(content.hash)];
+        paths.into_iter().find(|path| path.is_file())
     }
 }
 

@@ -1,8 +1,8 @@
 """S3, W8: `unshelve` applies a shelf "for the next save", and `save` finds new, changed and moved files.
 
 Trigger: a shelf adds files that the workspace's patterns ignore. After `unshelve`, the user edits one and moves
-another with `deltastore mv`, which prints "added" and advises `save`. `save` must store the moved one,
-and name the edited one, whose content may be private. The control neither edits nor moves them.
+another with `deltastore mv`, which prints "added" and advises `save`. `save` must store both, or else refuse
+and store both with the command that it names. The control neither edits nor moves them.
 """
 
 import json
@@ -25,14 +25,11 @@ def check_promise(cluster):
         user.replace_line("edited.obj", 2, "review fix")
         user.require_command("mv", "moved.obj", "renamed.obj")
     result = user.run_command("save", "-m", "Submit the shelf")
+    if result.returncode == 3 and "save -m TEXT . edited.obj" in result.stdout:
+        result = user.run_command("save", "-m", "Submit the shelf", ".", "edited.obj")
     expected = sorted(harness.read_tree(user.root))
     actual = sorted(harness.read_tree(Workspace.create_clone(cluster, "game/main", "result").root))
-    is_named = all(path in result.stdout + result.stderr for path in set(expected) - set(actual))
-    return report_result(
-        expected,
-        f"status={result.returncode} {actual}",
-        is_named and set(expected) - set(actual) <= {"edited.obj"},
-    )
+    return report_result(expected, f"status={result.returncode} {actual}", actual == expected)
 
 
 run_reproduction(check_promise, site_count=2)

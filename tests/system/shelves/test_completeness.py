@@ -53,6 +53,28 @@ async def test_another_content_at_an_unshelved_path_stays_ignored(tmp_path):
         assert bob.read_files()["local.env"] == b"private" and "draft.env" in bob.read_files()
 
 
+@pytest.mark.parametrize("pattern", [b"*.cache\n", b"baked/\n"])
+@pytest.mark.parametrize("remedy", ["name", "revert", "exact"])
+async def test_save_refuses_an_edited_unshelved_file_that_is_ignored(tmp_path, pattern, remedy):
+    path = "baked/light.cache"
+    async with open_dev() as cluster:
+        ann, bob = await start_project(cluster, tmp_path, {"level": b"1"})
+        ann.write_files({path: b"shelved"})
+        await bob.save_files({".deltastoreignore": pattern})
+        await bob.run_command("unshelve", await ann.shelve_files())
+        bob.write_files({path: b"edited", "level": b"2"})
+        for command in ("save", "shelve"):
+            report = await bob.run_command(command, "-m", "Apply", expected_status=3)
+            assert ([file["path"] for file in report["refused"]], report["files"]) == ([path], [])
+        if remedy != "name":
+            await bob.run_command(*{"revert": ["revert", path], "exact": ["sync", "--exact"]}[remedy])
+            bob.write_files({"level": b"2"})
+        named = [path] * (remedy == "name")
+        report = await bob.run_command("save", "-m", "Apply", ".", *named)
+        assert [file["path"] for file in report["files"]] == [*named, "level"]
+        assert bob.read_files()[path] == b"edited"
+
+
 async def test_exact_sync_removes_a_file_that_only_its_shelf_did_not_ignore(tmp_path):
     async with open_dev() as cluster:
         ann, bob = await start_project(cluster, tmp_path, {".deltastoreignore": b"*.dll\n"})

@@ -259,6 +259,8 @@ fn print_unsaved_work(paths: &[PathBuf], context: &Context) -> anyhow::Result<Ex
     let (differences, failures) = session.run_online("diff", async |workspace, depot| {
         commands::list_unsaved_differences(workspace, depot, &selection).await
     })?;
+    // A pager can block the output for any time.
+    drop(session.workspace);
     let describe_file = |commands::UnsavedDifference { change, texts }| {
         let patch = texts
             .filter(|[from, to]| from != to)

@@ -448,7 +448,7 @@ write_line(text, &format!("hint: {operation}"));
     pub fn print_unsaved(&self, report: &EditReport) -> anyhow::Result<ExitStatus> {
         self.context.print(report, |text| {
             self.write_edit(text, report, LISTED_FILE_COUNT_MAX);
-            if !report.files.is_empty() {
+            if !report.files.is_empty() && !report.removes_only_new_files {
                 write_line(text, "Run `deltastore save -m TEXT` to save this.");
             }
         })?;

@@ -123,8 +123,9 @@ impl Printer<'_> {
         let name = &shelf.name;
         let summary = if !unmergeable.is_empty() {
             format!(
-                "Shelf {name} was not applied: these files have changed since, and cannot be merged. \
-                 Run `deltastore unshelve {}` with `--on-conflict keep` or `--on-conflict take`.",
+                "Shelf {name} was not applied: these files differ from the versions that it started \
+                 from, and cannot be merged. If they are outdated, run `deltastore sync` first. Otherwise \
+                 run `deltastore unshelve {}` with `--on-conflict keep` or `--on-conflict take`.",
                 quote_argument(name)
             )
         } else if !conflicts.is_empty() {

@@ -1,11 +1,14 @@
 //! The commands of one user's ordinary day.
 
 use std::fs;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 
 use deltastore_workspace::commands::get_status;
 use deltastore_workspace::{Selection, Workspace};
 
+use crate::common::DevCluster;
 use crate::common::proxy::{Proxy, Verdict};
 use crate::user::{User, create_content, list_fields, start_pair};
 
@@ -219,4 +222,49 @@ fn status_beside_a_sync_lists_only_the_edited_files() {
     ann.run_json(&["sync"], 0);
     let files = get_status(&mut snapshot, &Selection::select_all()).unwrap().files;
     assert_eq!(Vec::from_iter(files.iter().map(|file| &file.path)), ["edited"]);
+}
+
+#[test]
+fn a_save_runs_while_the_output_of_diff_is_blocked() {
+    let (_cluster, ann, _) = start_pair(&[("a", "1")]);
+    // The patch exceeds the capacity of a pipe.
+    ann.write_file("a", "line\n".repeat(400_000));
+    let mut diff = ann.create_command(&["diff"]).stdout(Stdio::piped()).spawn().unwrap();
+    diff.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    ann.run_json(&["save", "-m", "edit"], 0);
+    assert!(diff.wait_with_output().unwrap().status.success());
+}
+
+#[test]
+fn rm_of_a_file_that_was_never_saved_advises_no_save() {
+    let (_cluster, ann, _) = start_pair(&[("a", "1")]);
+    ann.write_file("new", "1");
+    assert_eq!(ann.run_text(&["rm", "--force", "new"], 0).trim(), "deleted   new");
+    assert!(ann.run_text(&["rm", "a"], 0).contains("deltastore save"));
+}
+
+/// Returns a workspace that has deleted `.deltastore/` after `arguments`, and has run `init` and `sync`.
+fn rebuild_state_after(arguments: &[&str]) -> (DevCluster, User) {
+    let (cluster, ann, _) = start_pair(&[("a", "1"), ("kept", "2")]);
+    ann.run_json(arguments, 0);
+    fs::remove_dir_all(ann.root.join(".deltastore")).unwrap();
+    ann.run_json(&["init", "game"], 0);
+    ann.run_json(&["sync"], 0);
+    (cluster, ann)
+}
+
+/// A known issue: a deleted file looks like one that was never synced.
+#[test]
+#[should_panic(expected = "the deletion is undone")]
+fn a_rebuilt_state_keeps_an_unsaved_deletion() {
+    let (_cluster, ann) = rebuild_state_after(&["rm", "a"]);
+    assert!(!ann.root.join("a").exists(), "the deletion is undone");
+}
+
+/// A known issue, with the same cause.
+#[test]
+#[should_panic(expected = "the move is a copy")]
+fn a_rebuilt_state_keeps_an_unsaved_move() {
+    let (_cluster, ann) = rebuild_state_after(&["mv", "a", "b"]);
+    assert!(!ann.root.join("a").exists(), "the move is a copy");
 }

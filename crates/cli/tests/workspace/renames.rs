@@ -298,3 +298,36 @@ fn revert_and_save_of_an_asset_include_the_meta_file_that_went_with_it() {
     ann.run_json(&["save", "c", "-m", "rename"], 0);
     assert_eq!(ann.list_unsaved(), ["modified a.meta"]);
 }
+
+/// Returns a workspace that has moved `a`, which has two heads, to `b`.
+fn move_conflicting_file() -> (DevCluster, User) {
+    let (cluster, ann, bob) = start_pair(&[("a", "1\n2\n3\n")]);
+    bob.save_file("a", "bob\n2\n3\n", 0);
+    ann.save_file("a", "1\n2\nann\n", 3);
+    ann.run_json(&["mv", "a", "b"], 0);
+    (cluster, ann)
+}
+
+#[test]
+fn resolve_of_a_moved_file_with_two_heads_names_commands_that_work() {
+    let (_cluster, ann) = move_conflicting_file();
+    for path in ["a", "b"] {
+        let text = ann.run_text(&["resolve", path], 1);
+        assert!(
+            text.contains("`deltastore mv b a`, and then run `deltastore resolve a`"),
+            "{text}"
+        );
+    }
+    ann.run_json(&["mv", "b", "a"], 0);
+    ann.run_json(&["resolve", "a"], 0);
+    assert_eq!(ann.read_text("a"), "bob\n2\nann\n");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "resolve refuses the moved file")]
+fn resolve_merges_a_moved_file_with_two_heads() {
+    let (_cluster, ann) = move_conflicting_file();
+    let output = ann.create_command(&["resolve", "b"]).output().unwrap();
+    assert!(output.status.success(), "resolve refuses the moved file");
+}

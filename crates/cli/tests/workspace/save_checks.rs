@@ -363,7 +363,7 @@ fn a_stale_edit_over_an_undo_is_refused_with_conflict_markers_or_without_the_cac
         bob.run_json(&["sync"], 0);
         bob.run_json(&["undo", "2"], if has_markers { 3 } else { 0 });
         if !has_markers {
-            fs::remove_dir_all(bob.root.join(".deltastore/cache")).unwrap();
+            fs::remove_dir_all(bob.root.join(".deltastore/unsaved")).unwrap();
         }
         write_stale_edit(&bob);
         assert_eq!(

@@ -9,9 +9,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::commands::observe::{find_unsaved_renames, observe_each, read_local_text};
 use crate::commands::status::get_status;
 use crate::plan::WorkingFile;
+use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::report::{Failure, FileChange, StatusReport};
 use crate::selection::Selection;
+use crate::state::setting;
 use crate::workspace::Workspace;
 
 const CONCURRENT_FILE_COUNT: usize = 8;
@@ -43,14 +45,19 @@ pub async fn list_unsaved_differences(
             None => (!renamed.contains(&key)).then(Vec::new),
         };
         let Some(after) = after else { return Ok(None) };
-        let saved = workspace.prefix.create_source(&file.path, file.base)?.or(file.source);
-        let before = match saved.map(|saved| saved.to_reference()) {
-            Some(version) => ignore_error(depot.read_text(&version).await, ErrorCode::Purged)?
-                .flatten()
-                .map(Vec::from),
-            None => Some(Vec::new()),
+        let read_saved_text = async |prefix: &Prefix| {
+            let saved = prefix.create_source(&file.path, file.base)?.or(file.source.clone());
+            let Some(saved) = saved else { return Ok(Some(Vec::new())) };
+            let text = depot.read_text(&saved.to_reference()).await;
+            Ok(ignore_error(text, ErrorCode::Purged)?.flatten().map(Vec::from))
         };
-        Result::Ok(before.map(|before| [before, after]))
+        let before: Result<_> = read_saved_text(&workspace.prefix).await;
+        // A file that a running switch has written has a parent in the new branch.
+        let before = match workspace.state.get_setting(setting::PENDING_SWITCH)? {
+            Some(prefix) if before.is_err() => read_saved_text(&Prefix::parse(&prefix)?).await,
+            _ => before,
+        };
+        Result::Ok(before?.map(|before| [before, after]))
     };
     let compare = async |(change, working): (_, std::result::Result<_, _>)| {
         let texts = match working {

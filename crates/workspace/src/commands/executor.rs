@@ -13,7 +13,7 @@ mod local_bases;
 pub(crate) mod permissions;
 pub(crate) mod prune;
 pub(crate) mod recovery;
-mod replacements;
+pub(crate) mod replacements;
 pub(crate) mod writer;
 
 use std::collections::{BTreeSet, HashSet};
@@ -229,6 +229,9 @@ pub async fn execute_edit(
     if plan.skips_locks {
         changes = LockChanges { obsolete: changes.obsolete, ..LockChanges::default() };
     }
+    let removes_only_new_files =
+        plan.writes.iter().all(|write| write.value.is_none() && !write.file.is_tracked())
+            && plan.respelled_paths.is_empty();
     let mut locks = LockNotices::default();
     let is_rewritten =
         |write: &&Write| write.file.is_open && write.local.is_some() && write.value.is_some();
@@ -250,7 +253,7 @@ pub async fn execute_edit(
     if let Some(depot) = depot.filter(|_| has_retained_files) {
         settle_retained_files(workspace, depot, &mut locks.warnings).await?;
     }
-    Ok(EditReport { files, failures, updated, locks })
+    Ok(EditReport { files, failures, updated, locks, removes_only_new_files })
 }
 
 /// Brings the directories and the spellings to the committed state, and adds the end of the pending

@@ -49,7 +49,7 @@ use crate::remote::depot::Depot;
 use crate::report::{Failure, SaveReport};
 use crate::selection::Selection;
 use crate::state::file::{
-    Base, FileMode, FileState, FileValue, Head, HeadsByKey, Relation, has_content,
+    Base, FileMode, FileState, FileValue, Head, HeadsByKey, Relation, has_content, is_conflict,
 };
 use crate::state::pending::{PendingEntry, PendingSave};
 use crate::workspace::Workspace;
@@ -135,6 +135,11 @@ async fn resolve_path(
     let has_several_names = !entries.is_empty();
     entries.retain(|entry| !is_choice && !shown.contains_key(&fold_path(&entry.path)));
     if shown.is_empty() && entries.is_empty() {
+        for (old_key, _) in find_unsaved_renames(workspace)?.into_iter().filter(|r| r.1 == key) {
+            if is_conflict(&workspace.state.find_file(&old_key, &old_key)?.shown_heads) {
+                check_not_renamed(workspace, &[old_key], None)?;
+            }
+        }
         let conflicts = show_conflicts(workspace, depot, key).await?;
         let is_unconflicted = conflicts.is_empty();
         report.conflicts.retain(|conflict| !selection.contains(&conflict.get_key()));
@@ -264,7 +269,11 @@ fn check_not_renamed(
     else {
         return Ok(());
     };
-    Err(Error::Workspace(format!("path={old:?} was renamed to {new:?}; save or revert that first")))
+    let [old_argument, new_argument] = [&old, &new].map(|key| crate::paths::quote_argument(key));
+    Err(Error::Workspace(format!(
+        "path={old:?} was renamed to {new:?}; save that first, or move it back with `deltastore mv \
+         {new_argument} {old_argument}`, and then run `deltastore resolve {old_argument}`"
+    )))
 }
 
 fn plan_resolved_files(

@@ -8,8 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltastore_client::{Error, Result};
 use deltastore_model::{VersionId, fold_path};
 
+use crate::commands::executor::added_files::forget_changed_additions;
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::permissions::update_permissions;
+use crate::commands::executor::replacements::record_unwritten_reverts;
 use crate::commands::executor::{Applied, execute_plan};
 use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::settle_locks;
@@ -60,9 +62,9 @@ pub async fn revert_files(
     let files = workspace
         .state
         .list_files(&selection, |summary| summary.is_tracked || summary.is_marked)?;
-    if let Some(path) =
-        named.list_unmatched(files.iter().map(|(key, _)| key).chain(held.keys())).first()
-    {
+    let added_keys = forget_changed_additions(workspace, &selection)?;
+    let known_keys = files.iter().map(|(key, _)| key).chain(held.keys()).chain(&added_keys);
+    if let Some(path) = named.list_unmatched(known_keys).first() {
         return Err(Error::Workspace(format!(
             "path={path:?} has no saved version to revert to; to delete a new file, run \
              `deltastore rm --force`"
@@ -79,6 +81,7 @@ pub async fn revert_files(
     }
     let copy_keys = list_possible_copies(&observed, &renames);
     let parent_paths = fetch_parent_paths(depot, &observed).await?;
+    workspace.state.commit_update(record_unwritten_reverts(workspace, &observed)?)?;
     let plan =
         plan_revert(&workspace.prefix, observed, &renames, &copy_keys, &parent_paths, named)?;
     renames.retain(|(_, new_key)| !copy_keys.contains(new_key));
@@ -90,6 +93,10 @@ pub async fn revert_files(
              run `deltastore rm --force`"
         )
     }));
+    report
+        .locks
+        .warnings
+        .extend(added_keys.iter().map(|key| format!("path={key:?} is kept, as an ignored file")));
     if !applied.purged_keys.is_empty() {
         replace_purged_files(workspace, depot, &renames, &mut applied, &mut report.locks).await?;
     }

@@ -26,7 +26,7 @@ use futures::future::{Either, select};
 
 use crate::commands::branch_merge::pending::{check_pending_merge, create_placeholder};
 use crate::commands::edit::set_marks;
-use crate::commands::executor::added_files::describe_ignored_additions;
+use crate::commands::executor::added_files::include_named_additions;
 use crate::commands::executor::aliases::record_aliases;
 use crate::commands::executor::permissions::update_permissions;
 use crate::commands::gate::pending_save::{SaveAttempt, settle_pending_save};
@@ -316,6 +316,7 @@ fn list_candidates(
     let (Scan { mut candidates, failures }, included) =
         (scan_files(workspace, selection)?, workspace.state.get_included()?);
     report.failures = failures;
+    include_named_additions(workspace, selection, &mut candidates, report)?;
     if report.failures.is_empty() {
         let held = workspace.state.get_locks()?.held;
         let keys = candidates.iter().map(|candidate| &candidate.key).chain(held.keys());
@@ -412,9 +413,6 @@ pub(crate) async fn select_unsaved_files(
     if !report.failures.is_empty() {
         return Ok(Vec::new());
     }
-    let mut warnings = describe_ignored_additions(workspace, selection, &candidates)?;
-    warnings.retain(|warning| !report.locks.warnings.contains(warning));
-    report.locks.warnings.extend(warnings);
     let mut unsaved = hash_candidates(workspace, depot, candidates, report)?;
     if !options.allows_busy_files {
         exclude_open_files(&*workspace.files, &mut unsaved, report).await;

@@ -52,8 +52,9 @@ impl Replacement {
     /// A merge of heads does not count: a text that lacks it leaves them unmerged, and so loses nothing.
     pub fn has_unsaved_result(&self, file: &FileState) -> bool {
         let base_content = file.get_base_value().map(|value| value.content);
+        let merges_heads = file.get_merge().is_some_and(|merge| !merge.heads.is_empty());
         self.saved_edit_count == 0
-            && file.shown_heads.is_empty()
+            && (file.shown_heads.is_empty() || !merges_heads)
             && self.written_content.is_some_and(|content| Some(content) != base_content)
             && self.versions.first().is_some_and(|(_, base)| Some(base.id) == file.get_base_id())
     }

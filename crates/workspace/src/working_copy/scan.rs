@@ -12,10 +12,12 @@ use deltastore_scheduler::Phase;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-use crate::commands::executor::added_files::{has_added_content, list_added_files};
+use crate::commands::executor::added_files::{
+    has_added_content, insert_additions, list_unscanned_additions,
+};
 use crate::commands::patterns::load_inherited_files;
 use crate::names::{
-    DIRECTORY_MARKER, IGNORE_FILE, LOST_AND_FOUND, STATE_DIRECTORY, check_portable_path, is_marker,
+    DIRECTORY_MARKER, IGNORE_FILE, LOST_AND_FOUND, STATE_DIRECTORY, check_portable_path,
     is_partial_download, is_reserved,
 };
 use crate::paths::{join_path, split_path};
@@ -424,28 +426,13 @@ impl Scanner<'_> {
     }
 
     /// Adds the new files that the walk has ignored, and that have the content which a command wrote.
-    fn add_ignored_additions(&self, locator: &mut Locator) -> Result<()> {
-        let (state, mut scan) = (&self.workspace.state, self.scan.lock());
-        let mut added_files = list_added_files(state)?;
-        added_files.retain(|key, _| self.selection.contains(key) && !is_marker(key));
-        for candidate in scan.candidates.iter().filter(|candidate| candidate.location.is_some()) {
-            added_files.remove(&candidate.key);
-        }
-        let mut found_keys = HashSet::new();
-        for key in added_files.keys() {
-            // The walk has reported a directory that cannot be read.
-            let Ok(Some(location)) = locator.find_file(key) else { continue };
-            let file = FileState { path: location.clone(), ..state.find_file(key, &location)? };
-            let candidate =
-                Candidate { key: key.clone(), file, location: Some(location), size: None };
-            if has_added_content(self.workspace, &added_files, &candidate) {
-                found_keys.insert(key.clone());
-                scan.candidates.push(candidate);
-            }
-        }
-        // A marked record that the walk did not see is a candidate without a location.
-        scan.candidates
-            .retain(|found| found.location.is_some() || !found_keys.contains(&found.key));
+    fn add_ignored_additions(&self) -> Result<()> {
+        let candidates = &mut self.scan.lock().candidates;
+        let (mut additions, added_files) =
+            list_unscanned_additions(self.workspace, self.selection, candidates)?;
+        additions.retain(|addition| has_added_content(self.workspace, &added_files, addition));
+        let found_keys = HashSet::<_>::from_iter(additions.iter().map(|found| found.key.clone()));
+        insert_additions(candidates, additions);
         if let Some(unversioned) = self.unversioned.filter(|_| !found_keys.is_empty()) {
             unversioned.lock().ignored.retain(|path| !found_keys.contains(&fold_path(path)));
         }
@@ -519,7 +506,7 @@ fn run_scanner(
     scanner.scan_root(&scanner.inherited_files, None)?;
     let locator = &mut Locator::new(&*workspace.files);
     scanner.add_unseen_files(locator, "")?;
-    scanner.add_ignored_additions(locator)?;
+    scanner.add_ignored_additions()?;
     let mut scan = scanner.scan.into_inner();
     scan.candidates.par_sort_unstable_by(|left, right| left.key.cmp(&right.key));
     scan.candidates.dedup_by(|second, first| {

@@ -150,3 +150,68 @@ fn an_interrupted_switch_keeps_the_files_that_were_ignored() {
         assert_eq!(main.read_text("build/output"), "output");
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn status_diff_and_locks_work_beside_a_running_switch() {
+    let (_cluster, main, dash) = start_branches();
+    dash.write_file("text", "dash\n");
+    dash.write_file("other", "dash\n");
+    dash.run_json(&SAVE, 0);
+    // The switch writes `other`, and stops at `text`.
+    let writer = fs::OpenOptions::new().append(true).open(main.root.join("text")).unwrap();
+    main.run_json(&["switch", "game/dash"], 1);
+    drop(writer);
+    let running = deltastore_workspace::Workspace::open(&main.root).unwrap();
+    assert!(main.list_unsaved().is_empty());
+    assert!(!main.run_text(&["status", "--remote"], 0).contains("warning"));
+    main.run_json(&["locks"], 0);
+    main.write_file("other", "edit\n");
+    assert!(main.run_text(&["diff"], 0).contains("-dash\n+edit\n"));
+    drop(running);
+    assert!(main.run_text(&["status"], 3).contains("a switch has not ended"));
+}
+
+#[test]
+fn a_buffer_from_before_a_merge_is_refused_after_a_shown_head_or_without_the_cache() {
+    for shows_head in [true, false] {
+        let (cluster, main, dash) = start_branches();
+        main.save_file("text", TEXT.replace('1', "main"), 0);
+        let buffer = TEXT.replace('5', "dash");
+        dash.save_file("text", &buffer, 0);
+        dash.run_json(&["merge", "game/main"], 0);
+        if shows_head {
+            clone_branch(&cluster, "game/dash").save_file("text", buffer.replace('3', "bob"), 0);
+            dash.run_json(&["sync"], 3);
+        } else {
+            fs::create_dir_all(dash.root.join(".deltastore/cache")).unwrap();
+            fs::remove_dir_all(dash.root.join(".deltastore/cache")).unwrap();
+        }
+        let merged = dash.read_text("text");
+        dash.write_file("text", buffer + "later\n");
+        assert_eq!(list_fields(&dash.run_json(&SAVE, 3)["suspected"], "path"), ["text"]);
+        dash.write_file("text", merged + "later\n");
+        assert_eq!(dash.run_json(&SAVE, 3 * i32::from(shows_head))["merged_branch"], "game/main/");
+        assert_eq!(fs::read_dir(dash.root.join(".deltastore/unsaved")).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn a_buffer_from_before_a_merge_is_refused_after_a_move() {
+    for uses_command in [true, false] {
+        let (_cluster, main, dash) = start_branches();
+        main.save_file("text", TEXT.replace('1', "main"), 0);
+        let buffer = TEXT.replace('5', "dash");
+        dash.save_file("text", &buffer, 0);
+        dash.run_json(&["merge", "game/main"], 0);
+        let merged = dash.read_text("text");
+        dash.write_file("text", buffer + "later\n");
+        match uses_command {
+            true => drop(dash.run_json(&["mv", "text", "art/text"], 0)),
+            false => fs::rename(dash.root.join("text"), dash.root.join("art/text")).unwrap(),
+        }
+        assert!(dash.run_text(&SAVE, 3).contains("--trust-parents"));
+        dash.write_file("art/text", merged + "later\n");
+        assert_eq!(dash.run_json(&SAVE, 0)["merged_branch"], "game/main/");
+    }
+}

@@ -7,7 +7,7 @@ use deltastore_model::Content;
 
 use crate::batches::map_batch;
 use crate::commands::executor::writer::WriteResult;
-use crate::plan::{Write, WriteSource};
+use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::state::file::{FileMode, FileValue};
 use crate::state::replacements::Replacement;
@@ -84,7 +84,8 @@ pub fn record_replacements(
             continue;
         }
         if let (WriteSource::Text(text), Some(content)) = (&write.source, content) {
-            let _ = workspace.cache.keep_written_text(&text.bytes, content.hash);
+            let result = workspace.cache.keep_written_text(&text.bytes, content.hash);
+            result.map_err(|error| workspace.files.describe_error(&write.target.path, error))?;
         }
         update.put_replacement(&write.key, &record);
         let changes_content = content != get_content(old.file.get_base_value());
@@ -100,6 +101,22 @@ pub fn record_replacements(
         update.put_setting(setting::PENDING_REPLACEMENTS, &previous.collect());
     }
     Ok(replacing)
+}
+
+/// Records that `revert` ends the merges of those of `files` that need no write, so that an edit of the parent is
+/// not taken for a buffer from before the merge.
+pub fn record_unwritten_reverts(workspace: &Workspace, files: &[WorkingFile]) -> Result<Update> {
+    let mut update = Update::default();
+    for working @ WorkingFile { key, file, .. } in files {
+        if file.get_merge().is_some() && !working.has_unsaved_work() {
+            let mut record = workspace.state.get_replacement(key, file)?;
+            workspace.cache.release_written_text(&record);
+            record.written_content = get_content(file.get_base_value());
+            record.written_version = workspace.prefix.create_reference(&file.path, file.base)?;
+            update.put_replacement(key, &record);
+        }
+    }
+    Ok(update)
 }
 
 /// Makes `writes` keep the large versions that this workspace has saved, which no cache has. The check for
@@ -131,8 +148,11 @@ pub fn finish_replacements(
         update.remove_setting(setting::PENDING_REPLACEMENTS);
     }
     for ReplacingWrite { index, previous, .. } in &replacing {
+        let write = &writes[*index];
         if results[*index].is_err() {
-            update.put_replacement(&writes[*index].key, previous);
+            update.put_replacement(&write.key, previous);
+        } else if previous.written_content != get_content(write.value) {
+            workspace.cache.release_written_text(previous);
         }
     }
     let Some(watch) = workspace.files.get_read_watch() else { return };

@@ -88,7 +88,8 @@ pub async fn find_stale_edits(
         let refused_id = record.named_edit.filter(|(content, _)| *content == local.value.content);
         let named_id = loaded_versions.get(key).copied().or(refused_id.map(|(_, id)| id));
         // A result that is no version has the id of its parent, before and after a reload.
-        let is_ambiguous = file.source.is_none() && record.has_unsaved_result(&origin.file);
+        let is_ambiguous = find_other_source([working, origin]).is_none()
+            && record.has_unsaved_result(&origin.file);
         let named_id =
             named_id.filter(|id| !is_ambiguous || origin.file.get_base_id() != Some(*id));
         let loaded = match (named_id, file.get_merge()) {
@@ -109,6 +110,11 @@ pub async fn find_stale_edits(
     let mut edits = Vec::from_iter(edits.into_iter().flatten());
     edits.sort_by_key(|edit| edit.index);
     Ok(edits)
+}
+
+/// Returns the source of `working`, unless that is the parent of `origin`, as after a rename.
+fn find_other_source([working, origin]: [&WorkingFile; 2]) -> Option<&Source> {
+    working.file.source.as_ref().filter(|source| origin.file.get_base_id() != Some(source.id))
 }
 
 /// Stores which version the editor has named for each of `edits`, so that a save of the same content
@@ -142,7 +148,7 @@ async fn find_named_version(
     record: &Replacement,
     id: VersionId,
 ) -> Result<Option<(String, Base)>> {
-    let source_id = working.file.source.as_ref().map(|source| source.id);
+    let source_id = find_other_source([working, origin]).map(|source| source.id);
     let (parent_id, current_content) = match record.has_unsaved_result(&origin.file) {
         true => (None, record.written_content),
         false => (origin.file.get_base_id(), origin.file.get_base_value().map(|v| v.content)),
@@ -195,10 +201,13 @@ async fn find_loaded_version(
     let parent = origin.file.base.filter(|_| !is_parent_replaced);
     let parent = prefix.create_reference(&origin.file.path, parent)?;
     let mut current = Vec::<VersionReference>::new();
-    for version in
-        [parent, working.file.source.as_ref().map(Source::to_reference), record.written_version]
-            .into_iter()
-            .flatten()
+    for version in [
+        parent,
+        find_other_source([working, origin]).map(Source::to_reference),
+        record.written_version,
+    ]
+    .into_iter()
+    .flatten()
     {
         if current.iter().all(|other| other.content != version.content) {
             current.push(version);
@@ -311,6 +320,7 @@ pub fn record_saved_entries(
         if record.versions.is_empty() {
             continue;
         }
+        workspace.cache.release_written_text(&record);
         let known = [record.written_content, entry.origin.as_ref().map(|origin| origin.content)];
         let content = entry.value.map(|value| value.content);
         let edited_content = content.filter(|_| !known.contains(&content));

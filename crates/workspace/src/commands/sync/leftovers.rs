@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use deltastore_client::Result;
 use deltastore_model::fold_path;
 
-use crate::commands::executor::added_files::{has_added_content, list_added_files};
+use crate::commands::executor::added_files::{
+    forget_changed_additions, has_added_content, list_added_files,
+};
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::find_unsaved_files;
 use crate::commands::status::collect_status;
@@ -112,6 +114,7 @@ pub async fn discard_changes(
         files.retain(|file| !selection.contains(file.prefix[root.len()..].trim_end_matches('/')))
     })?;
     workspace.state.commit_update(update)?;
+    forget_changed_additions(workspace, selection)?;
     let (mut scan, mut unversioned) = scan_all_entries(workspace, selection)?;
     let added_files = list_added_files(&workspace.state)?;
     let is_kept = |candidate: &mut Candidate| {
