@@ -94,6 +94,7 @@ FIXED_BUGS = [
     "branches/save_after_switch_is_numbered_before_earlier_save",
     "branches/resolve_discards_saved_undo_of_rebuilt_workspace",
     "branches/save_skips_edited_unshelved_file",
+    "artist/part_boundaries_hide_stale_edit",
     "branches/merge_into_tag_branch_omits_file_added_again",
     "branches/status_beside_sync_lists_new_directories",
     "branches/save_stores_file_ignored_before_blank_cr_lines",
@@ -126,7 +127,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
-    "artist/part_boundaries_hide_stale_edit",
+    "branches/stale_edit_passes_after_rename_with_conflict",
     "site_with_forked_layout_misses_restore --lost-voter",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",

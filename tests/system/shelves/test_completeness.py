@@ -67,7 +67,9 @@ async def test_save_refuses_an_edited_unshelved_file_that_is_ignored(tmp_path, p
             report = await bob.run_command(command, "-m", "Apply", expected_status=3)
             assert ([file["path"] for file in report["refused"]], report["files"]) == ([path], [])
         if remedy != "name":
-            await bob.run_command(*{"revert": ["revert", path], "exact": ["sync", "--exact"]}[remedy])
+            await bob.run_command(
+                *{"revert": ["revert", path], "exact": ["sync", "--exact"]}[remedy]
+            )
             bob.write_files({"level": b"2"})
         named = [path] * (remedy == "name")
         report = await bob.run_command("save", "-m", "Apply", ".", *named)
