@@ -112,6 +112,9 @@ FIXED_BUGS = [
     "farms/proxy_read_waits_for_paused_node",
     "operator/cluster_upgrade_waits_for_running_lost_site",
     "operator/damaged_restore_drops_later_branches",
+    "operator/damaged_restore_gives_branch_later_change",
+    "operator/damaged_restore_returns_released_lock",
+    "operator/repaired_backup_restores_branch_without_change",
     "operator/damaged_restore_gives_tag_to_refused_request",
     "operator/damaged_restore_uses_interrupted_run",
     "operator/interrupted_backup_drops_tag_of_complete_run",
@@ -127,6 +130,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
+    "operator/damaged_restore_disconnects_copied_branch",
     "branches/stale_edit_passes_after_rename_with_conflict",
     "site_with_forked_layout_misses_restore --lost-voter",
     "old_layout_file_splits_cluster --copy",

@@ -352,7 +352,8 @@ impl Backup {
         let missing_sites = BTreeSet::from_iter(
             site_lists.filter(|sites| sites.len() > 1 || is_abandoned).flatten().cloned(),
         );
-        let mut last_numbers = self.catalog.list_last_numbers()?;
+        let logged_numbers = self.catalog.list_last_numbers()?;
+        let mut last_numbers = logged_numbers.clone();
         for (partition, page) in pages {
             // The cluster has given each of these a number by now, or is about to.
             for id in self.catalog.list_unnumbered_changes(partition, None, usize::MAX)? {
@@ -383,6 +384,7 @@ impl Backup {
             missing_sites: missing_sites.clone(),
             is_abandoned,
             last_numbers: Some(last_numbers),
+            logged_numbers: Some(logged_numbers),
         };
         let cluster_id = run.remote.client.get_layout().await?.layout.random_id;
         self.write_system_copy(time, Some(cluster_id))?;

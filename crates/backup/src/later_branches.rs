@@ -24,7 +24,11 @@ const ENTRY_OPERATION_COUNT_MAX: usize = 4096;
 /// An intact change without a number in the salvaged catalog.
 struct UnnumberedChange {
     sequence: u64,
+    /// That of its last copy. A repair appends a damaged change again, with all that depends on it.
+    last_sequence: u64,
     depot: String,
+    /// Whether an intact entry gives it a number.
+    is_named: bool,
 }
 
 struct LaterBranch {
@@ -51,7 +55,14 @@ fn compute_partition(depot: &str) -> Partition {
 }
 
 fn append_operations(target: &Catalog, depot: &str, operations: &[LogOperation]) -> Result<()> {
-    let partition = compute_partition(depot);
+    append_to_log(target, compute_partition(depot), operations)
+}
+
+pub(crate) fn append_to_log(
+    target: &Catalog,
+    partition: Partition,
+    operations: &[LogOperation],
+) -> Result<()> {
     for operations in operations.chunks(ENTRY_OPERATION_COUNT_MAX) {
         let (previous, operations) = (target.get_log_head(partition)?, operations.to_vec());
         let applied = target.apply_log_entry(partition, &LogEntry { previous, operations })?;
@@ -71,9 +82,7 @@ fn list_events(
 ) -> Result<(Vec<Event>, Vec<ChangeId>)> {
     let partition = compute_partition(depot);
     let entries = remainder.entries.range((partition, 0)..=(partition, u64::MAX));
-    let named_ids =
-        BTreeSet::from_iter(entries.clone().flat_map(|(_, (_, entry))| entry.list_change_ids()));
-    let unnamed = changes.iter().filter(|(id, c)| c.depot == depot && !named_ids.contains(id));
+    let unnamed = changes.iter().filter(|(_, change)| change.depot == depot && !change.is_named);
     let mut unnamed = BTreeMap::from_iter(unnamed.map(|(&id, change)| (change.sequence, id)));
     let branches = target.list_branches(&format!("{depot}/"))?.into_iter();
     let mut destinations = Vec::from_iter(branches.map(|b| b.branch.get_folded_destination()));
@@ -136,25 +145,36 @@ fn remove_passed_reservations(events: &mut Vec<Event>, start: ChangeNumber) {
 /// The least and the greatest number that a change or branch may have had.
 type NumberBounds = [ChangeNumber; 2];
 
-/// Returns the bounds of the last original number after each of `events`, which lead from `start` to
-/// `end`. A manifest of an earlier release has no `end`.
+/// Returns the bounds of a depot's last number in the logs, from those numbers that the manifest has.
+/// `last_number` also counts the changes without a number, of which `unnumbered_count` are intact.
+fn compute_end_bounds(
+    [logged_number, last_number]: [Option<ChangeNumber>; 2],
+    unnumbered_count: usize,
+) -> NumberBounds {
+    let end_max = last_number.unwrap_or(u32::MAX.into()).saturating_sub(unnumbered_count as u64);
+    logged_number.map_or([0, end_max], |number| [number.min(end_max); 2])
+}
+
+/// Returns the bounds of the last original number after each of `events`, which lead from `start` to a
+/// number within `end`.
 ///
 /// The numbers that no intact record explains go to the last lost records for the lower bound, and to the
 /// first ones for the upper bound.
 fn compute_number_bounds(
     events: &[Event],
     mut start: ChangeNumber,
-    end: Option<ChangeNumber>,
+    end: NumberBounds,
 ) -> Vec<NumberBounds> {
     let is_intact = |event: &Event| matches!(event, Event::Change(_) | Event::Branch(_));
     let mut bounds = Vec::new();
     for segment in events.split_inclusive(|event| matches!(event, Event::Reserve(_))) {
         let intact_end = start + segment.iter().filter(|event| is_intact(event)).count() as u64;
-        let (lost_count_min, lost_count_max) = match (segment.last(), end) {
-            (Some(Event::Reserve(number)), _) => (0, number.saturating_sub(intact_end)),
-            (_, Some(end)) => (end.saturating_sub(intact_end), end.saturating_sub(intact_end)),
-            (_, None) => (0, u64::from(u32::MAX)),
+        let segment_end = match segment.last() {
+            Some(&Event::Reserve(number)) => [0, number],
+            _ => end,
         };
+        let [lost_count_min, lost_count_max] =
+            segment_end.map(|end| end.saturating_sub(intact_end));
         let get_capacity = |event: &Event| match event {
             Event::LostChange => 1,
             Event::LostEntries => lost_count_max,
@@ -171,6 +191,27 @@ fn compute_number_bounds(
         start += lost_count_max;
     }
     bounds
+}
+
+/// Gives common bounds to the events from the first change of a lost entry to the last such entry, because
+/// their order is unknown. They get the order in which they were stored, which has parents first.
+fn merge_unordered_bounds(
+    events: &mut [Event],
+    bounds: &mut [NumberBounds],
+    changes: &BTreeMap<ChangeId, UnnumberedChange>,
+) {
+    let find_change = |event: &Event| match event {
+        Event::Change(id) => changes.get(id),
+        _ => None,
+    };
+    let first = events.iter().position(|event| find_change(event).is_some_and(|c| !c.is_named));
+    let last = events.iter().rposition(|event| matches!(event, Event::LostEntries));
+    let (Some(first), Some(last)) = (first, last) else { return };
+    let common_bounds = [bounds[first][0], bounds[last][1]];
+    bounds[first..=last].fill(common_bounds);
+    for run in events[first..=last].split_mut(|event| matches!(event, Event::Branch(_))) {
+        run.sort_by_key(|event| find_change(event).map(|change| change.last_sequence));
+    }
 }
 
 /// The part of one depot's history that is yet to be numbered again.
@@ -325,7 +366,7 @@ fn list_merge_depots(merge: &BranchMerge) -> [&str; 2] {
 pub(crate) fn restore_later_branches(
     source: &Catalog,
     target: &Catalog,
-    remainder: Remainder,
+    remainder: &Remainder,
     stored: &Snapshot,
     mut reservations: BTreeMap<Partition, Vec<LogOperation>>,
 ) -> Result<Vec<String>> {
@@ -339,6 +380,8 @@ pub(crate) fn restore_later_branches(
         return Ok(Vec::new());
     }
     let partitions = BTreeSet::from_iter(depots.iter().copied().map(compute_partition));
+    let entries = remainder.entries.values();
+    let named_ids = BTreeSet::from_iter(entries.flat_map(|(_, entry)| entry.list_change_ids()));
     let mut changes = BTreeMap::new();
     source.scan_intact_records(|sequence, record| {
         if let IntactRecord::Change(record) = record
@@ -347,27 +390,36 @@ pub(crate) fn restore_later_branches(
             && (sequence < remainder.run_end || target.get_stamp(id)?.is_some())
             && target.find_numbered_change(depot, NumberQuery::Change(id))?.is_none()
         {
-            changes.entry(id).or_insert(UnnumberedChange { sequence, depot: depot.into() });
+            let (depot, is_named) = (depot.into(), named_ids.contains(&id));
+            let change = UnnumberedChange { sequence, last_sequence: sequence, depot, is_named };
+            changes.entry(id).or_insert(change).last_sequence = sequence;
         }
         anyhow::Ok(())
     })?;
-    let (mut replays, mut branch_depots) = (BTreeMap::new(), BTreeMap::new());
+    let (mut replays, mut branch_depots) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
     for &depot in &depots {
-        let (mut events, unnumbered_ids) =
-            list_events(target, depot, &remainder, stored, &changes)?;
-        let last_number = stored.last_numbers.as_ref().and_then(|numbers| numbers.get(depot));
-        let end = last_number.map(|number| number.saturating_sub(unnumbered_ids.len() as u64));
+        let (mut events, unnumbered_ids) = list_events(target, depot, remainder, stored, &changes)?;
+        let find_number = |numbers: &Option<BTreeMap<_, _>>| numbers.as_ref()?.get(depot).copied();
+        let stored_numbers = [&stored.logged_numbers, &stored.last_numbers].map(find_number);
+        let end = compute_end_bounds(stored_numbers, unnumbered_ids.len());
         let start = intact_numbers.get(depot).copied().unwrap_or(0);
         remove_passed_reservations(&mut events, start);
         let mut numbers = compute_number_bounds(&events, start, end);
+        merge_unordered_bounds(&mut events, &mut numbers, &changes);
         // Only a lost entry at the end of the log can have numbered these.
         for id in unnumbered_ids {
             numbers.push(numbers.last().unwrap_or(&[start; 2]).map(|number| number + 1));
             events.push(Event::Change(id));
         }
+        let mut sequence = 0;
         for event in &events {
-            if let Event::Branch(later) = event {
-                branch_depots.insert(later.sequence, depot);
+            match event {
+                Event::Change(id) => sequence = sequence.max(changes[id].last_sequence),
+                Event::Branch(later) => {
+                    sequence = sequence.max(later.sequence);
+                    branch_depots.entry(sequence).or_default().push(depot);
+                }
+                _ => {}
             }
         }
         let last = target.find_numbered_change(depot, NumberQuery::Last)?.unwrap_or_default();
@@ -388,10 +440,12 @@ pub(crate) fn restore_later_branches(
             && changes.contains_key(&record.change.get_id())
         {
             target.apply_change(&record)?;
-        } else if let Some(&depot) = branch_depots.get(&sequence)
-            && let Some(replay) = replays.get_mut(depot)
-        {
-            replay.create_next_branch(target, depot)?;
+        }
+        for depot in branch_depots.remove(&sequence).unwrap_or_default() {
+            replays
+                .get_mut(depot)
+                .expect("a branch has a replay")
+                .create_next_branch(target, depot)?;
         }
         maintain_catalog(target)
     })?;
@@ -408,17 +462,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn lost_change_without_a_number_shifts_no_intact_one() {
+        // The logs end at 11, and the change that would have got 12 is lost.
+        let events = [Event::LostEntries, Event::Change(ChangeId::default())];
+        let compute = |logged_number| {
+            compute_number_bounds(&events, 10, compute_end_bounds([logged_number, Some(12)], 0))[1]
+        };
+        assert_eq!([compute(Some(11)), compute(None)], [[11, 11], [11, 12]]);
+    }
+
+    #[test]
     fn lost_records_take_the_numbers_that_no_intact_one_explains() {
         let create_change = || Event::Change(ChangeId::default());
         let events = [Event::LostChange, create_change(), Event::LostEntries, create_change()];
         // The lost change was of another depot, or one number or two went to either loss.
         let compute = |events: &[Event], end| compute_number_bounds(events, 10, end);
-        assert_eq!(compute(&events, Some(12)), [[10, 10], [11, 11], [11, 11], [12, 12]]);
-        assert_eq!(compute(&events, Some(13)), [[10, 11], [11, 12], [12, 12], [13, 13]]);
-        assert_eq!(compute(&events, Some(14)), [[10, 11], [11, 12], [13, 13], [14, 14]]);
-        assert_eq!(compute(&events[..2], Some(12)), [[11, 11], [12, 12]]);
-        assert_eq!(compute(&events[..2], None), [[10, 11], [11, 12]]);
+        assert_eq!(compute(&events, [12; 2]), [[10, 10], [11, 11], [11, 11], [12, 12]]);
+        assert_eq!(compute(&events, [13; 2]), [[10, 11], [11, 12], [12, 12], [13, 13]]);
+        assert_eq!(compute(&events, [14; 2]), [[10, 11], [11, 12], [13, 13], [14, 14]]);
+        assert_eq!(compute(&events[..2], [12; 2]), [[11, 11], [12, 12]]);
+        assert_eq!(compute(&events[..2], [0, 99]), [[10, 11], [11, 12]]);
         let events = [Event::LostChange, create_change(), Event::Reserve(20), create_change()];
-        assert_eq!(compute(&events, Some(21)), [[10, 11], [11, 12], [11, 12], [21, 21]]);
+        assert_eq!(compute(&events, [21; 2]), [[10, 11], [11, 12], [11, 12], [21, 21]]);
     }
 }

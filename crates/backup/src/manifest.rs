@@ -38,6 +38,9 @@ pub(crate) struct Snapshot {
     /// Releases through 0.3.1 stored none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_numbers: Option<BTreeMap<String, ChangeNumber>>,
+    /// The last number of each depot in the run's logs. Releases through 0.4.0 stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logged_numbers: Option<BTreeMap<String, ChangeNumber>>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]

@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use deltastore_model::api::parse_purge_path;
-use deltastore_model::{ChangeId, LogEntry, Partition, VersionId};
+use deltastore_model::{ChangeId, LogEntry, LogOperation, Partition, VersionId};
 use deltastore_runtime::SystemDisk;
 use deltastore_store::{Applied, AppliedEntry, Catalog, CatalogOptions, IntactRecord};
 
 use crate::Backup;
-use crate::later_branches::restore_later_branches;
+use crate::later_branches::{append_to_log, restore_later_branches};
 use crate::manifest::{Snapshot, read_manifest};
 
 /// The intact entries that follow a lost change or entry, with their sequences, by partition and index.
@@ -29,6 +29,16 @@ pub(crate) struct Remainder {
 pub(crate) fn maintain_catalog(catalog: &Catalog) -> Result<()> {
     while catalog.maintain()? {}
     Ok(())
+}
+
+/// Appends the lock operations of `entries` in their order.
+fn restore_later_locks(target: &Catalog, entries: &UnappliedEntries) -> Result<()> {
+    let mut operations = BTreeMap::<_, Vec<_>>::new();
+    for (&(partition, _), (_, entry)) in entries {
+        let locks = entry.operations.iter().filter(|o| matches!(o, LogOperation::Lock { .. }));
+        operations.entry(partition).or_default().extend(locks.cloned());
+    }
+    operations.iter().try_for_each(|(&partition, locks)| append_to_log(target, partition, locks))
 }
 
 impl Backup {
@@ -131,10 +141,11 @@ impl Backup {
                 dropped_branches = restore_later_branches(
                     &self.catalog,
                     &catalog,
-                    remainder,
+                    &remainder,
                     stored,
                     reservations,
                 )?;
+                restore_later_locks(&catalog, &remainder.entries)?;
             }
             anyhow::Ok((catalog, directory, dropped_branches))
         };
