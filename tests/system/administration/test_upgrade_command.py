@@ -170,3 +170,33 @@ async def test_bad_installation_restarts_no_node(tmp_path):
         assert (await send_json(admin, "POST", "/v1/restart", nodes=nodes)).status == 204
         await admin.save_file("game/level", b"1")
         assert list_upgraded_names(cluster.nodes) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a command retries for 15 s")
+async def test_save_outlasts_a_long_start_of_the_next_release(tmp_path, monkeypatch):
+    script, gate = tmp_path / "slow", tmp_path / "gate"
+    script.write_text(
+        "#!/bin/sh\n"
+        f'case "$*" in *--check*) ;; *) while [ -e {gate} ]; do sleep 0.1; done; esac\n'
+        f'exec {tmp_path / "next"} "$@"\n'
+    )
+    script.chmod(0o755)
+    gate.touch()
+
+    async def find_problem():
+        paths = [(node.process.directory / "exe").resolve() for node in cluster.nodes]
+        return None if set(paths) == {Path("/bin/sh").resolve()} else f"the nodes run {paths}"
+
+    async with open_installed_cluster(tmp_path) as cluster:
+        admin, workspace = cluster.nodes[0].client, tmp_path / "workspace"
+        await run_cli(admin, "clone", "game", workspace)
+        (workspace / "level").write_bytes(b"1")
+        install_binary(cluster.nodes, script)
+        upgrade = asyncio.create_task(run_upgrade(admin, expected_status=None))
+        await wait_until(find_problem)
+        monkeypatch.delenv("DELTASTORE_RETRY_TIMEOUT_S")
+        save = asyncio.create_task(run_cli(admin, "save", "-m", "level", cwd=workspace))
+        await asyncio.wait([save], timeout=90)
+        gate.unlink()
+        await upgrade
+        await save

@@ -155,6 +155,23 @@ async def test_damage_to_the_cache_gives_no_wrong_byte(cluster, tmp_path, damage
         check_files(root, files)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel reads the cached file")
+async def test_passthrough_gives_no_wrong_byte_after_damage_to_an_open_file(cluster, tmp_path):
+    admin, root, cache = cluster.nodes[0].client, tmp_path / "mount", tmp_path / "cache"
+    content = os.urandom(2 * MIB)
+    await admin.save_file("passthrough/level", content)
+    variables = {"DELTASTORE_CACHE_DIR": str(cache)}
+    await run_cli(admin, "clone", "passthrough", tmp_path / "clone", **variables)
+    async with open_mount(admin, "passthrough", root, "--passthrough", **variables):
+        with (root / "level").open("rb") as file:
+            [path] = list_cached_files(cache)
+            with path.open("r+b") as cached_file:
+                cached_file.seek(MIB)
+                cached_file.write(b"damage")
+            is_intact = file.read() == content
+    assert is_intact
+
+
 async def test_a_full_cache_disk_costs_only_space_elsewhere(cluster, tmp_path):
     admin, root = cluster.nodes[0].client, tmp_path / "mount"
     files = await save_files(admin, "full", 2)
