@@ -93,7 +93,10 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--nodes-per-site", type=int, default=4)
     load.add_argument("--thread-count", type=int, default=24)
     load.add_argument("--pause-s", type=float, default=0.25, help="mean time between operations")
-    load.add_argument("--large-pause-s", type=float, default=5, help="the same for large saves")
+    for command in (load, run):
+        command.add_argument(
+            "--large-pause-s", type=float, default=5, help="mean time between large saves"
+        )
     audit.add_argument("--timeout-s", type=float, default=180, help="timeout for convergence")
     audit.add_argument(
         "--backup-start", type=float, help="for a restored cluster: when its backup began"
@@ -123,8 +126,6 @@ def report_checks(history: History) -> int:
         print(f"{kind}: {dict(sorted(statuses.items()))}")
     for kind, name in COUNTED_FIELDS.items():
         print(f"{kind}: {dict(Counter(event[name] for event in history.get_events(kind)))}")
-    refusal_count = sum(bool(event["report"].get("suspected")) for event in history.commands)
-    print(f"{refusal_count} saves were refused as stale edits, although none was one")
     print(f"{len(history.replies)} replies, {len(history.acknowledged_times)} versions saved")
     violation_count = 0
     for check in ALL_CHECKS:
@@ -143,7 +144,8 @@ def run_with_faults(arguments: argparse.Namespace) -> int:
     directory = arguments.directory.resolve()
     directory.mkdir()
     cluster = LocalCluster(arguments.binary.resolve(), directory, arguments.nodes_per_site)
-    FaultRun(cluster, arguments.seed, arguments.samples).run_phases(arguments.duration_s)
+    run = FaultRun(cluster, arguments.seed, arguments.samples)
+    run.run_phases(arguments.duration_s, arguments.large_pause_s)
     return 1 if report_checks(History(read_events(sorted(directory.glob("*.jsonl"))))) else 0
 
 

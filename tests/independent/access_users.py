@@ -54,7 +54,7 @@ class AccessRound:
 
     def create_branch(self, source: str, destination: str) -> None:
         body = {"source": f"{self.prefix}/{source}", "destination": f"{self.prefix}/{destination}"}
-        # A branch of a directory with a denied file needs every site, so no fault promises it.
+        # A branch of a directory with a denied file needs every site.
         kind = "denied_branch" if self.hidden else "project_request"
         repeat_request(self.load, self.site, kind, "POST", "/v1/branches", body)
         self.number = read_number(self.load, self.site)

@@ -125,6 +125,6 @@ def verify_versions(
     hashes = [[version_id, content["hash"]] for version_id, content in contents]
     depths = [content["depth"] for _, content in contents]
     recorder.record_reply(reply, "verify", hashes=hashes, depths=depths)
-    # A broken connection says nothing about the contents. It stays in the record.
+    # A broken connection says nothing about the contents. `check_errors` reports it.
     if reply.status == 0 and retry_count:
         verify_versions(recorder, node, versions, retry_count - 1)

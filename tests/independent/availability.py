@@ -19,6 +19,8 @@ REMOTE_KINDS = {
         for name in ("clone", "sync", "save", "resolve", "tag", "lock", "unlock", "mv", "rm")
     ),
 }
+# The requests that need every site.
+GLOBAL_KINDS = {"denied_branch"}
 # Documented reasons to repeat a request, and the client's own disconnection.
 ACCEPTED_ERRORS = {
     "overloaded",
@@ -46,9 +48,10 @@ def has_failed(history: History, event: Json) -> bool:
 
 
 def select_promised_events(history: History, interval: Json) -> list[Json]:
+    has_all_sites = set(history.node_sites.values()) <= set(interval["sites"])
     return [
         event
-        for kind in sorted(LOCAL_KINDS | REMOTE_KINDS)
+        for kind in sorted(LOCAL_KINDS | REMOTE_KINDS | (GLOBAL_KINDS if has_all_sites else set()))
         for event in history.get_events(kind)
         if interval["start"] < event["start"] < event["end"] < interval["end"]
         and event["node"] not in interval["failed_nodes"]

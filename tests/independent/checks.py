@@ -227,6 +227,8 @@ def check_errors(history: History) -> Violations:
         status = event["status"]
         if status >= 400 and event["error"] not in ERROR_CODES.get(status, ()):
             yield f"undocumented error: {describe_event(event)}"
+        if status == 0 and history.is_audit(event) and event["error"] != "HandshakeClosedError":
+            yield f"no reply, although all faults had ended: {describe_event(event)}"
         if status == 503 and not event["has_retry_after"]:
             yield f"no Retry-After: {describe_event(event)}"
         timeout_s = ERROR_TIMEOUT_S + event["sent_bytes"] / TRANSFER_BYTES_PER_S
@@ -361,6 +363,7 @@ CHECKS: list[Callable[[History], Violations]] = [
     lock_checks.check_workspace_locks,
     workspace_checks.check_working_files,
     workspace_checks.check_workspace_saves,
+    workspace_checks.check_stale_refusals,
     workspace_checks.check_workspace_versions,
     workspace_checks.check_synced_trees,
     workspace_checks.check_workspace_tags,

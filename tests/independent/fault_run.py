@@ -200,12 +200,13 @@ class FaultRun:
         wait_until(self.poll_repair, REPAIR_WAIT_S)
         time.sleep(4)
 
-    def run_loads(self, duration_s: float) -> None:
+    def run_loads(self, duration_s: float, large_pause_s: float) -> None:
         """Injects each kind of fault once before it repeats one. A minute without faults follows."""
         for site in SITES:
             options = ["--binary", self.cluster.binary, "--duration-s", "inf"]
             keys = ["--proxy-keys", self.cluster.get_node_directory(f"{site}1")]
-            self.start_client("load", site, *options, "--thread-count", 4, "--large-pause-s", 25)
+            rates = ["--thread-count", 4, "--large-pause-s", large_pause_s]
+            self.start_client("load", site, *options, *rates)
             options += ["--directory", self.directory / f"{site}-clients"]
             self.start_client("workspaces", site, *options, *self.samples)
             self.start_client("projects", site, *options, *keys)
@@ -267,11 +268,11 @@ class FaultRun:
                 if "panicked" in line:
                     self.write_event({"kind": "run_failure", "text": f"{log.name}: {line}"})
 
-    def run_phases(self, duration_s: float) -> None:
+    def run_phases(self, duration_s: float, large_pause_s: float) -> None:
         try:
             self.cluster.start_nodes(self.cluster.names)
             self.wait_for_nodes(self.cluster.names, is_repaired)
-            self.run_loads(duration_s)
+            self.run_loads(duration_s, large_pause_s)
             for erases_site in (False, True):
                 self.erase_at_every_site(erases_site)
             self.run_audits()

@@ -395,6 +395,8 @@ CORRUPTIONS: list[tuple[Callable[[History], Violations], str, Json]] = [
     (workspace_checks.check_workspace_tags, "read workspace tag", {"ids": ["p2", "q1"]}),
     (workspace_checks.check_workspace_tags, "read workspace tag", {"status": 404}),
     (workspace_checks.check_workspace_tags, "workspace tag", {"number": 1}),
+    (workspace_checks.check_stale_refusals, "key2", {"report": {"suspected": [{"path": "p"}]}}),
+    (checks.check_errors, "verify b", {"status": 0, "error": "ConnectionResetError"}),
     (workspace_checks.check_workspace_tags, "workspace tag", {"exit_status": 1}),
 ]
 
@@ -434,6 +436,17 @@ def test_command_that_waits_for_the_end_of_a_fault_fails() -> None:
     del record["unknown"], record["refusal"]
     record["available"] |= {"end": 30}
     assert list(check_availability(History(list(record.values()))))
+
+
+@pytest.mark.parametrize(("sites", "is_valid"), [(["a"], True), (["a", "b"], False)])
+def test_branch_of_a_denied_file_may_fail_only_without_a_site(
+    sites: list[str], is_valid: bool
+) -> None:
+    interval = {"kind": "available", "name": "fault", "start": 0, "end": 9, "sites": sites}
+    events = [create_reply("branch", site, 1, 201) for site in "ab"]
+    events.append(create_reply("denied_branch", "a", 3, 503, error="unavailable"))
+    events.append(interval | {"isolated_sites": [], "failed_nodes": []})
+    assert (not list(check_availability(History(events)))) == is_valid
 
 
 def test_second_head_of_locked_file_fails() -> None:

@@ -4,6 +4,7 @@ import json
 import os
 import random
 import signal
+import subprocess
 import time
 import uuid
 from collections.abc import Callable
@@ -55,10 +56,10 @@ class Workspace:
 
     def write_file(self, file: Path, content: bytes) -> None:
         temporary_file = self.directory / "temporary"
-        with temporary_file.open("wb") as output:
-            output.write(content)
-            output.flush()
-            os.fsync(output.fileno())
+        # Another thread's child would inherit a descriptor of this process until its `exec`, and
+        # `save` would find the file open for writing.
+        command = ["dd", f"of={temporary_file}", "bs=1M", "conv=fsync", "status=none"]
+        subprocess.run(command, input=content, check=True)
         file.parent.mkdir(exist_ok=True)
         temporary_file.replace(file)
         sync_directory(file.parent)
@@ -120,7 +121,7 @@ class Workspace:
             event = self.run_command(*arguments, key=arguments[-1])
             is_unknown |= event["exit_status"] in UNKNOWN_STATUSES
             if event["report"].get("suspected") and "--trust-parents" not in arguments:
-                # Nothing was stored. These users always start from the synced version.
+                # Nothing was stored. `check_stale_refusals` reports it, and the load continues.
                 arguments = [arguments[0], "--trust-parents", *arguments[1:]]
                 self.update_state(pending=arguments)
                 continue

@@ -75,6 +75,14 @@ def check_workspace_saves(history: History) -> Violations:
         last_numbers[event["client"]] = max(numbers)
 
 
+def check_stale_refusals(history: History) -> Violations:
+    """No save is refused as a stale edit, since every user edits the file that is on the disk."""
+    for event in history.commands:
+        if suspected := event["report"].get("suspected"):
+            paths = [file["path"] for file in suspected]
+            yield f"correct edits of {paths} were refused as stale: {describe_event(event)}"
+
+
 def check_workspace_versions(history: History) -> Violations:
     """Each version is one change by a user, on top of the content from which that user started."""
     attempts = {e["key"]: e for e in history.commands if "key" in e and e["exit_status"] != 1}

@@ -121,13 +121,13 @@ class GraphHistory:
         parents = [branch.commits[region], *merged_ids]
         branch.commits[region] = self.oracle.create_commit(branch.read_tree(region), parents)
 
-    def save_line(self, branch: Branch, path: str, index: int, text: str) -> str:
+    def save_line(self, branch: Branch, path: str, index: int, text: str, *options: str) -> str:
         """Return the region of `path`."""
         lines = branch.get_location(path).read_text().split("\n")
         branch.last_edit, lines[index] = (path, index, lines[index]), text
         branch.get_location(path).write_text("\n".join(lines))
         self.log.append(f"  {branch.prefix} {path}:{index} = {text}")
-        self.run_command(branch.root, "save", "-m", "edit", "--trust-parents")
+        self.run_command(branch.root, "save", "-m", "edit", *options)
         region = path[:-1]
         self.record_commit(branch, region, [])
         branch.changed_paths.add(path)
@@ -135,7 +135,8 @@ class GraphHistory:
 
     def run_edit(self, branch: Branch, undo_probability: float = 0.3) -> None:
         if branch.last_edit and self.random.random() < undo_probability:
-            self.save_line(branch, *branch.last_edit)
+            # A line that returns to its earlier text has the bytes of a stale editor buffer.
+            self.save_line(branch, *branch.last_edit, "--trust-parents")
         else:
             path = self.random.choice(branch.list_paths())
             index = self.random.randrange(0, LINE_COUNT, 2)

@@ -134,8 +134,7 @@ class History:
             elif kind == "r" and (path := self.choose_free_path(tree, set())):
                 self.run_command(branch, "mv", file.path, path)
                 tree[name] = replace(file, path=path)
-        # An edit may replace the very line that the last command has changed.
-        self.save_tree(branch, [], "--trust-parents")
+        self.save_tree(branch, [])
 
     def run_branch(self, source: Branch) -> None:
         name = self.create_name("b")

@@ -147,7 +147,7 @@ class ImportHistory:
 
     async def run_save(self, line: Line) -> None:
         self.edit_files(line.workspace.root)
-        await line.workspace.run_command("save", "-m", "Edit", "--trust-parents")
+        await line.workspace.run_command("save", "-m", "Edit")
         self.record_tree(line)
         self.log.append(f"save in {line.prefix}")
 
