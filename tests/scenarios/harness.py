@@ -29,6 +29,17 @@ def wait_until(predicate, timeout_s=60, interval_s=0.1):
     return False
 
 
+def create_clock_wrapper(offset_s):
+    """Returns the command prefix that shifts a node's wall clock by `offset_s`.
+
+    The program `faketime` forks, and fails if a killed process with its id has left a semaphore.
+    """
+    libraries = list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    assert libraries, "install the package faketime"
+    variables = [f"LD_PRELOAD={libraries[0]}", f"FAKETIME={offset_s:+}"]
+    return ["env", *variables, "FAKETIME_DONT_FAKE_MONOTONIC=1"]
+
+
 def write_file(path, content):
     path = Path(path)
     path.parent.mkdir(parents=True, exist_ok=True)

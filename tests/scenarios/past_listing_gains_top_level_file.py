@@ -5,12 +5,11 @@ Fault: the clock of site b is 10 s slow. The depot of top-level files has a chan
 Needs libfaketime.
 """
 
-import glob
 import sys
 import time
 from datetime import UTC, datetime
 
-from harness import Cluster
+from harness import Cluster, create_clock_wrapper
 from support import IS_CONTROL, require_reply, run_reproduction
 
 
@@ -20,12 +19,8 @@ def find_violations():
             require_reply(cluster, "PUT", "/v1/files/readme.txt", b"content")
         require_reply(cluster, "PUT", "/v1/files/game/level", b"content")
         if not IS_CONTROL:
-            [library] = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
             cluster.stop_node("b1")
-            cluster.start_node(
-                "b1",
-                ["env", f"LD_PRELOAD={library}", "FAKETIME=-10", "FAKETIME_DONT_FAKE_MONOTONIC=1"],
-            )
+            cluster.start_node("b1", create_clock_wrapper(-10))
         assert cluster.wait_for_convergence()
         path = f"/v1/list?prefix=game&at={datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
         list_paths = lambda: [file["path"] for file in require_reply(cluster, "GET", path)["files"]]

@@ -1,6 +1,7 @@
 """`cluster upgrade` from a release, across the change of the peer protocol."""
 
 import os
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
@@ -26,7 +27,10 @@ def test_no_save_fails_or_is_lost_with_the_default_retries(release, current, tmp
         while remaining_count > 0:
             remaining_count -= is_upgraded.is_set()
             path, content = f"{site_index}-{len(contents)}", os.urandom(1000 << (4 * site_index))
-            (tmp_path / name / path).write_bytes(content)
+            # Another thread's child would inherit a descriptor of this process until its `exec`,
+            # and `save` would skip the file as open for writing.
+            command = ["dd", f"of={tmp_path / name / path}", "status=none"]
+            subprocess.run(command, input=content, check=True)
             release.run_command("save", "-m", path, cwd=name, **connection)
             contents[path] = content
             has_saved.set()

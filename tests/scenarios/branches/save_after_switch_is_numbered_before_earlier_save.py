@@ -8,7 +8,6 @@ With --control, the workspace does not switch.
 
 import json
 import signal
-import subprocess
 
 import harness
 from branches_support import IS_CONTROL, Workspace, report_result, run_reproduction
@@ -18,10 +17,7 @@ PAUSED_NODES = ("c1", "d1", "e1")
 
 def check_promise(cluster):
     cluster.stop_node("a1")
-    cluster.start_node(
-        "a1",
-        ["env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME=+60", f"LD_PRELOAD={find_library()}"],
-    )
+    cluster.start_node("a1", harness.create_clock_wrapper(60))
     assert cluster.wait_for_convergence()
     workspace = Workspace.create_empty(cluster, "game/main", "main")
     workspace.create_texts("a.txt", "b.txt")
@@ -48,11 +44,6 @@ def check_promise(cluster):
     messages = [change["message"] for change in reversed(changes)][2:]
     assert sorted(messages) == ["first", "second"], messages
     return report_result(["first", "second"], messages, messages == ["first", "second"])
-
-
-def find_library():
-    """Returns the library that `faketime` preloads. Its wrapper would fork, and so hide the node's process."""
-    return subprocess.check_output(["faketime", "now", "printenv", "LD_PRELOAD"], text=True).strip()
 
 
 run_reproduction(check_promise, site_count=5)

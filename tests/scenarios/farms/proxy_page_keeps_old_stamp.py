@@ -6,7 +6,6 @@ that version another time and site. The nodes build the page again, but the read
 proxy serves the old one without a time limit. In the control the retry precedes the proxy's first request.
 """
 
-import glob
 import re
 import subprocess
 
@@ -26,19 +25,9 @@ def find_time(page):
 
 
 def check_promise():
-    libraries = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
-    require(libraries, "libfaketime is not installed")
     with harness.Cluster(site_count=2) as cluster, Proxy(cluster) as proxy:
         cluster.stop_node("b1")
-        cluster.start_node(
-            "b1",
-            [
-                "env",
-                f"LD_PRELOAD={libraries[0]}",
-                "FAKETIME=-60s",
-                "FAKETIME_DONT_FAKE_MONOTONIC=1",
-            ],
-        )
+        cluster.start_node("b1", harness.create_clock_wrapper(-60))
         require(cluster.wait_for_convergence(), "b1 did not restart")
         nodes = dict(cluster.nodes)
 
