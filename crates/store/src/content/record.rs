@@ -4,6 +4,7 @@
 //!
 //! | key                         | value                                             |
 //! |-----------------------------|---------------------------------------------------|
+//! | `B` key, base, `K` key      | `Entry`: that retained record has this base       |
 //! | `C` storage key             | `KeyState`                                        |
 //! | `C` storage key hash prefix | `IndexValue`                                      |
 //! | `D` storage key hash prefix | empty: the content's rebuild is deferred          |
@@ -29,6 +30,7 @@ use crate::encoding::CHECKSUM_BYTES;
 use crate::log::Appended;
 use crate::{Result, StoreError};
 
+const RETAINED_DELTA_TAG: u8 = b'B';
 pub const CONTENT_TAG: u8 = b'C';
 pub const DEFERRED_TAG: u8 = b'D';
 pub const ERASURE_KEY: &[u8] = b"E";
@@ -85,6 +87,11 @@ impl ContentId {
 
     pub fn encode_retained_key(self, address: u64) -> Vec<u8> {
         [&self.encode_retained_prefix()[..], &address.to_be_bytes()].concat()
+    }
+
+    /// Returns the prefix of the rows of the retained deltas on this content.
+    pub fn encode_retained_delta_prefix(self) -> [u8; CONTENT_KEY_BYTES] {
+        self.encode_tagged_key(RETAINED_DELTA_TAG)
     }
 
     fn encode_tagged_key(self, tag: u8) -> [u8; CONTENT_KEY_BYTES] {
@@ -293,6 +300,14 @@ impl Entry {
     pub fn get_index_value(&self) -> IndexValue {
         let Self { address, body_offset, header, .. } = *self;
         IndexValue::Stored { address, body_offset, header }
+    }
+
+    /// Returns the keys of the rows that this entry has while it is retained.
+    pub fn list_retained_keys(&self) -> impl Iterator<Item = Vec<u8>> {
+        let index_key = self.id.encode_retained_key(self.address);
+        let base_prefix = self.get_base_id().map(ContentId::encode_retained_delta_prefix);
+        let base_key = base_prefix.map(|prefix| [&prefix[..], &index_key].concat());
+        base_key.into_iter().chain([index_key])
     }
 
     pub fn get_base_id(&self) -> Option<ContentId> {

@@ -64,7 +64,7 @@ impl<'a> Update<'a> {
             LogRecord::Retained { id, previous_address, .. } => {
                 let index_key = id.encode_retained_key(previous_address);
                 if let Some(entry) = read_value::<Entry>(&storage.index, &index_key)? {
-                    update.batch.delete(&index_key);
+                    update.delete_retained(&entry);
                     update.add_garbage(entry.address, entry.get_record_bytes())?;
                 }
             }
@@ -166,10 +166,9 @@ impl<'a> Update<'a> {
     fn prepare_tombstone(&mut self, id: ContentId) -> Result<()> {
         let (index, index_key) = (&self.storage.index, id.encode_index_key());
         self.is_new_tombstone = index.get(&id.encode_tombstone_key())?.is_none();
-        let key_prefix = encode_number_key(RETAINED_TAG, u64::from_be_bytes(id.key.0));
-        for entry in read_retained_entries(index, &key_prefix)? {
-            if entry.id == id || entry.get_base_id() == Some(id) {
-                self.batch.delete(&entry.id.encode_retained_key(entry.address));
+        for prefix in [id.encode_retained_prefix(), id.encode_retained_delta_prefix()] {
+            for entry in read_retained_entries(index, &prefix)? {
+                self.delete_retained(&entry);
                 self.add_garbage(entry.address, entry.get_record_bytes())?;
                 self.discard_attachment(entry.header.attachment);
             }
@@ -222,11 +221,16 @@ impl<'a> Update<'a> {
 
     fn retain_entry(&mut self, entry: &Entry) {
         self.storage.may_have_retained.store(true, Ordering::SeqCst);
-        self.batch.put(&entry.id.encode_retained_key(entry.address), &encode_value(entry));
+        let value = encode_value(entry);
+        entry.list_retained_keys().for_each(|index_key| self.batch.put(&index_key, &value));
+    }
+
+    fn delete_retained(&mut self, entry: &Entry) {
+        entry.list_retained_keys().for_each(|index_key| self.batch.delete(&index_key));
     }
 
     pub fn release_entry(&mut self, entry: &Entry) -> Result<()> {
-        self.batch.delete(&entry.id.encode_retained_key(entry.address));
+        self.delete_retained(entry);
         // If damage has removed the record that replaced it, an earlier copy of this one is current.
         let current = read_value::<IndexValue>(&self.storage.index, &entry.id.encode_index_key())?;
         let current = current.and_then(|value| value.into_entry(entry.id));

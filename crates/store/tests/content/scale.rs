@@ -132,3 +132,25 @@ fn the_directory_that_a_start_lists_holds_only_recent_attachments() {
     store.crash_and_reopen();
     assert_eq!(store.get_statistics().content_count, 3_020);
 }
+
+#[test]
+fn the_tombstone_of_one_content_reads_no_other_retained_encoding_of_its_key() {
+    let count_reads = |version_count| {
+        let options =
+            ContentOptions { retains_superseded: true, index_cache_bytes: 0, ..create_options() };
+        let (store, versions) =
+            (Fixture::with_options(0, options), create_history(1, 300, version_count));
+        store.insert_history(KEY, &versions);
+        store.drop_key(KEY);
+        store.write_checkpoint().unwrap();
+        store.run_maintenance();
+        let initial_count = store.disk.get_read_count();
+        let hashes = versions[version_count - 50..].iter().map(|bytes| compute_hash(bytes));
+        store.purge_contents(KEY, &Vec::from_iter(hashes)).unwrap();
+        let read_count = store.disk.get_read_count() - initial_count;
+        assert_eq!(store.list_retained(None, usize::MAX).unwrap().len(), version_count - 50);
+        read_count
+    };
+    let (small_count, large_count) = (count_reads(200), count_reads(4000));
+    assert!(large_count <= 2 * small_count, "read_counts={small_count},{large_count}");
+}
