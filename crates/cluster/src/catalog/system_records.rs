@@ -97,7 +97,22 @@ impl CatalogReader {
         token_user: Option<&str>,
         coverage: RecordCoverage,
     ) -> MergedRecords {
-        let view = self.rpc.get_view();
+        loop {
+            let view = self.rpc.get_view();
+            let merged = self.merge_in_epoch(&view, (prefix, token_user), &coverage).await;
+            // A replica refuses a request of an earlier epoch, although it is ready.
+            if merged.missing_nodes.is_none() || self.rpc.check_epoch(&view).is_ok() {
+                return merged;
+            }
+        }
+    }
+
+    async fn merge_in_epoch(
+        self: &Arc<Self>,
+        view: &View,
+        (prefix, token_user): (&PathPrefix, Option<&str>),
+        coverage: &RecordCoverage,
+    ) -> MergedRecords {
         let partition = view.layout.get_partition(prefix.get_depot().unwrap_or_default());
         let list = |peer: Arc<Peer>| async move {
             let listing = pin!(self.list_replica(&peer, partition, (prefix, token_user)));
@@ -110,7 +125,7 @@ impl CatalogReader {
             let Some(Ok((list, snapshot))) = outcome else { continue };
             files.extend(list);
             snapshots.insert(name, snapshot);
-            if coverage.is_met(&view, partition, &snapshots) {
+            if coverage.is_met(view, partition, &snapshots) {
                 return MergedRecords { files, missing_nodes: None };
             }
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use deltastore_cluster::{Node, Settings};
 use deltastore_model::{
-    Entry, ErrorCode, LockAction, LockOwner, LockRequest, LockRequestId, Version,
+    Entry, ErrorCode, LockAction, LockOwner, LockRequest, LockRequestId, PathPrefix, Version,
 };
 use deltastore_simulation::random::draw_bytes;
 use deltastore_simulation::request_kind::{
@@ -81,6 +81,28 @@ fn concurrent_readers_of_a_chunk_that_no_node_serves_all_fail_in_time() {
         let _stall = world.delay_messages(|message| message.request_kind == READ_CHUNK);
         let reads = (0..10).map(|_| world.read_first_chunk(&reader, &versions[1], &versions[0]));
         assert!(futures::future::join_all(reads).await.iter().all(Result::is_err));
+    });
+}
+
+#[test]
+fn merge_of_records_names_no_ready_replica_as_missing_after_a_new_epoch() {
+    const LIST_FIRST_FILES: u8 = 124;
+    check_scenario(&[3, 1], async |world| {
+        let prefix = PathPrefix::create_system_prefix("tokens/").unwrap();
+        let merge = async |node: Arc<Node>| Ok(node.merge_latest_tokens(&prefix, "ann").await);
+        let is_listing = |message: &Envelope| {
+            message.request_kind == LIST_FIRST_FILES && *message.sender.name == *"a1"
+        };
+        let origin = world.get_machine("a1");
+        let (merged, ()) = tokio::join!(
+            biased;
+            origin.send_request(("merge", 0), merge),
+            intercept_messages(world, is_listing, async {
+                world.add_node("b").await;
+                sleep_ms(500).await;
+            })
+        );
+        assert_eq!(merged.unwrap().missing_nodes, None);
     });
 }
 
