@@ -14,7 +14,6 @@ use deltastore_scheduler::JobContext;
 use deltastore_store::{ChangeKey, Summary};
 use futures::future::try_join;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ancestry::{FetchChanges, MissingBranch, Orphans};
@@ -434,24 +433,15 @@ impl Replicator {
         let start_request = |keys: Vec<ChangeKey>| {
             let version_ids = keys.iter().map(|key| key.id.get_version_id(0)).collect();
             let request = FetchChanges::new(version_ids);
-            // Dropping the pull drops `guard`, which ends the transfer.
-            let (call, (guard, cancellation)) =
-                (self.rpc.call_peer(view, peer, request), oneshot::channel::<()>());
-            let reply = self.executor.run_parallel(async {
-                tokio::select! {
-                    biased;
-                    outcome = call => outcome,
-                    _ = cancellation => Err(Failure::Restarted),
-                }
-            });
-            (keys, reply, guard)
+            // Dropping the pull ends the transfer.
+            (keys, self.executor.run_cancellable(self.rpc.call_peer(view, peer, request)))
         };
         let mut batches = keys.chunks(FETCH_BATCH_LENGTH).map(<[_]>::to_vec);
         let mut requests = VecDeque::new();
         loop {
             let new_count = window.saturating_sub(requests.len());
             requests.extend(batches.by_ref().take(new_count).map(start_request));
-            let Some((mut batch, reply, _guard)) = requests.pop_front() else { return Ok(window) };
+            let Some((mut batch, reply)) = requests.pop_front() else { return Ok(window) };
             let records = reply.await?.into_changes()?;
             let received: BTreeSet<_> =
                 records.iter().map(|record| record.change.get_id()).collect();
