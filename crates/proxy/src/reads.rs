@@ -9,10 +9,10 @@ use deltastore_model::api::{
     ReadResult, Representation, get_chunk_range, header, write_frame_header,
 };
 use deltastore_model::{Content, ErrorCode, FilePath, VersionId};
-use deltastore_server::frontend::{Response, ResponseBody, create_response};
+use deltastore_server::frontend::{Permit, Response, ResponseBody, create_response};
 use deltastore_system::run_blocking;
-use futures::{StreamExt, stream};
-use hyper::header::{ACCEPT_ENCODING, CONTENT_ENCODING, HeaderValue};
+use futures::{Stream, StreamExt, stream};
+use hyper::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 
@@ -80,26 +80,43 @@ impl Proxy {
         Ok(Frame::Pending(ContentRequest { version, base }, entry.chunk))
     }
 
+    /// Call it after the load, since a reply that waits for the site takes no memory.
+    fn reserve_reply_memory(
+        &self,
+        caller: &Caller,
+        byte_count: u64,
+    ) -> deltastore_model::Result<Permit> {
+        let mut permit = self.admission.create_permit(caller.credentials.get(AUTHORIZATION));
+        permit.reserve_download_memory(byte_count as usize).map(|()| permit)
+    }
+
     /// Returns the consecutive buffers of the frames of `group`, which have their entries' indexes.
     async fn write_frames(
         self: Arc<Self>,
         caller: Caller,
         group: Vec<(usize, Frame)>,
         compresses: bool,
-    ) -> Vec<Bytes> {
+    ) -> impl Stream<Item = Bytes> {
         let requests = Vec::from_iter(group.iter().filter_map(|(_, frame)| match frame {
             Frame::Pending(request, _) => Some(request.clone()),
             Frame::Ready(_) => None,
         }));
         let mut loads = self.contents.load_contents(&caller, &requests).await.into_iter();
+        let get_pending_bytes = |(_, frame): &(usize, Frame)| match frame {
+            Frame::Pending(request, chunk) => get_payload_bytes(request.version.content, *chunk),
+            Frame::Ready(_) => 0,
+        };
+        let permit = self.reserve_reply_memory(&caller, group.iter().map(get_pending_bytes).sum());
+        let refusal = permit.as_ref().err().cloned();
         let read_payload = move |content: Content, chunk, loaded: Loaded| match chunk {
+            _ if let Some(error) = &refusal => Err(error.clone().into()),
             Some(index) => {
                 self.contents.compress_chunk(content, &loaded, index).map(describe_chunk)
             }
             None => (self.contents.read_range(content, &loaded, 0..content.size))
                 .map(|payload| (describe_content(content), payload)),
         };
-        run_blocking(move || {
+        let buffers = run_blocking(move || {
             let (mut buffers, mut buffer) = (Vec::new(), Vec::new());
             for (index, frame) in group {
                 let result = match frame {
@@ -120,8 +137,9 @@ impl Proxy {
             }
             buffers.extend((!buffer.is_empty()).then(|| Bytes::from(buffer)));
             if compresses { vec![compress_bytes(&buffers.concat())] } else { buffers }
-        })
-        .await
+        });
+        // The reservation ends when the connection has taken the last buffer.
+        stream::iter(buffers.await).inspect(move |_| _ = &permit)
     }
 
     pub(crate) async fn read_entries(
@@ -151,7 +169,7 @@ impl Proxy {
         let buffers = stream::iter(groups)
             .map(move |group| self.clone().write_frames(caller.clone(), group, compresses))
             .buffer_unordered(CONCURRENT_GROUP_COUNT);
-        let body = ResponseBody::from_stream(buffers.flat_map(stream::iter).map(Ok).boxed());
+        let body = ResponseBody::from_stream(buffers.flatten().map(Ok).boxed());
         let mut response = create_response(StatusCode::OK, FRAMES_CONTENT_TYPE, body);
         if compresses {
             response.headers_mut().insert(CONTENT_ENCODING, HeaderValue::from_static("zstd"));
@@ -181,6 +199,8 @@ impl Proxy {
         let content = self.site.look_up_versions(&mut caller, &[(&path, id)]).await?.remove(0)?;
         let version = create_reference(FilePath::parse_stored(&path)?, id, content);
         let loaded = self.contents.load_contents(&caller, &[version.into()]).await.remove(0)?;
+        let window_bytes = (CONCURRENT_GROUP_COUNT as u64 + 1) * CHUNK_BYTES;
+        let permit = self.reserve_reply_memory(&caller, content.size.min(window_bytes))?;
         self.metrics.served_bytes.inc_by(content.size);
         let read_chunk = move |index| {
             let (contents, loaded) = (self.contents.clone(), loaded.clone());
@@ -191,7 +211,8 @@ impl Proxy {
         };
         let indexes = 0..content.size.div_ceil(CHUNK_BYTES) as u32;
         let chunks = stream::iter(indexes).map(read_chunk).buffered(CONCURRENT_GROUP_COUNT);
-        let body = ResponseBody::from_stream(chunks.boxed());
+        let mut body = ResponseBody::from_stream(chunks.boxed());
+        body.permit = Some(permit);
         Ok(Some(create_forwarded_response(StatusCode::OK, reply.headers, body)))
     }
 }

@@ -6,6 +6,7 @@ import os
 import signal
 import ssl
 import subprocess
+from contextlib import AsyncExitStack
 from dataclasses import replace
 from random import Random
 from urllib.parse import urlsplit
@@ -429,3 +430,21 @@ async def test_tls_with_a_reload_and_refused_options(cluster, tmp_path):
             arguments = ("--upstream", admin.url, "--dir", tmp_path / name, "--listen", listen)
             refusal = await run_cli(client, "proxy", *arguments, expected_status=1)
             assert expected in refusal["message"]
+
+
+async def test_unread_replies_of_one_token_take_a_bounded_share_of_the_memory(tmp_path):
+    async with open_dev() as cluster, open_proxy(cluster.nodes[0].client, tmp_path) as proxy:
+        # The sockets hold less than this.
+        contents = {"game/large": bytes(64 * MIB), "game/small": bytes(2 * MIB)}
+        for path, content in contents.items():
+            version = await cluster.nodes[0].client.save_file(path, content)
+            assert (await proxy.client.send_request("GET", f"/v1/files/{path}")).body == content
+        async with AsyncExitStack() as stack:
+            for _ in range(200):
+                request = start_request(proxy.client, "GET", "/v1/files/game/large", 0)
+                reader = (await stack.enter_async_context(request)).reader
+                if (await reader.readline()).split()[1] == b"503":
+                    break
+            ((result, _),) = await read_batch(proxy.client, [get_reference(version)])
+            assert result["failure"]["error"] == "overloaded"
+        assert (await proxy.client.send_request("GET", "/v1/files/game/large")).status == 200
