@@ -24,7 +24,7 @@ from cluster import (
     wait_until,
 )
 from operations import MIB, TopologyWriter, open_dev, run_cli, save_change, send_json
-from purge.test_purge import open_intercepting_proxy
+from purge.test_purge import list_files_with, open_intercepting_proxy
 
 
 async def wait_until_settled(client: Client) -> Json:
@@ -454,6 +454,27 @@ async def test_running_machine_becomes_the_new_node_of_its_name_only_if_it_was_e
             await former.client.check_version(version)
         else:
             await wait_until_replaced(former)
+
+
+async def test_removed_node_keeps_no_bytes_of_any_content() -> None:
+    async with open_dev("--set", "settings.parity_interval_s=1", nodes=3) as cluster:
+        admin, rng = cluster.nodes[0].client, Random(1)
+        contents = {f"game/{index}": rng.randbytes(4000) for index in range(40)}
+        versions = [await admin.save_file(path, content) for path, content in contents.items()]
+        await cluster.wait_until_converged()
+        directory = cluster.directory / "cluster/a3"
+
+        def count_contents() -> int:
+            return sum(bool(list_files_with(c[1000:1064], directory)) for c in contents.values())
+
+        assert count_contents() > 0
+        await run_cli(admin, "node", "remove", "a3")
+        await wait_until_settled(admin)
+        cluster.kill_nodes([cluster.sites[0][2]])
+        assert count_contents() == 0
+        assert not list(directory.rglob("parity*.log"))
+        for version in versions:
+            await admin.check_version(version)
 
 
 async def test_node_remove_says_to_erase_the_disks() -> None:

@@ -28,6 +28,7 @@ use crate::audit::{Audit, PassKind};
 use crate::consensus::Consensus;
 use crate::disks::ContentDisks;
 use crate::executor::Executor;
+use crate::purge::DrainedErasure;
 use crate::replica::GetGeneration;
 use crate::rpc::{
     Failure, Health, Outcome, Peer, Ping, REQUEST_TIMEOUT, Replies, Request, Rpc, View,
@@ -45,8 +46,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// How long each candidate leaves a step to the candidates before it.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 
-/// Returns whether a draining node has handed off everything. A disk that is out of service may have
-/// the last copy of a content, so it counts as empty only once its site has repaired that fault.
+/// Returns whether a draining node has handed off everything. If so, it first erases what remains.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct IsDrained;
 
@@ -56,7 +56,23 @@ impl Request for IsDrained {
     const IS_EPOCH_BOUND: bool = true;
 
     async fn serve(self, membership: &Arc<Membership>, view: &Arc<View>) -> Outcome<bool> {
-        let (set, has_absent_disk) = membership.store.get_set_and_absence();
+        if !membership.has_handed_off(view).await? {
+            return Ok(false);
+        }
+        let Membership { executor, store, erasure, .. } = &**membership;
+        // A failing disk is a reason to remove a node, so it must not prevent that.
+        if let Err(failure) = erasure.erase_disks(executor, store, view.get_epoch()).await {
+            tracing::warn!(%failure, "this drained node keeps bytes of its contents");
+        }
+        Ok(true)
+    }
+}
+
+impl Membership {
+    /// A disk that is out of service may have the last copy of a content, so it counts as empty only
+    /// once its site has repaired that fault.
+    async fn has_handed_off(&self, view: &Arc<View>) -> Outcome<bool> {
+        let (set, has_absent_disk) = self.store.get_set_and_absence();
         if set.find_next_key(StorageKey::default())?.is_some() {
             return Ok(false);
         }
@@ -64,12 +80,12 @@ impl Request for IsDrained {
             return Ok(true);
         }
         // The audit of this node fills the queues of the others, so it is read first.
-        if membership.store.needs_recovery() || membership.audit.is_pending() {
+        if self.store.needs_recovery() || self.audit.is_pending() {
             return Ok(false);
         }
         let mut peers = view.get_site_peers(view.get_site());
         peers.retain(|peer| !peer.is_self);
-        let calls = peers.iter().map(|peer| membership.rpc.call_peer(view, peer, GetStatus));
+        let calls = peers.iter().map(|peer| self.rpc.call_peer(view, peer, GetStatus));
         let statuses = try_join_all(Vec::from_iter(calls)).await?;
         Ok(statuses.iter().all(|status| status.pending_replication == 0))
     }
@@ -145,6 +161,8 @@ pub(crate) struct Membership {
     store: Arc<ContentDisks>,
     consensus: Arc<Consensus>,
     audit: Arc<Audit>,
+    #[new(default)]
+    erasure: DrainedErasure,
 }
 
 impl Membership {

@@ -101,3 +101,28 @@ fn purge_erases_the_superseded_deltas_on_its_content() {
         }
     }
 }
+
+#[test]
+fn full_compaction_erases_dropped_contents_and_keeps_the_others() {
+    for (retains_superseded, size) in [(false, 1000), (true, 1000), (true, 100_000)] {
+        let (mut store, mut rng) = (create_store(retains_superseded), Rng::with_seed(1));
+        let [dropped, kept] = [size, 20_000].map(|size| create_random_bytes(&mut rng, size));
+        store.insert(create_raw_request(KEY, None, &dropped)).unwrap();
+        store.insert(create_raw_request(OTHER_KEY, None, &kept)).unwrap();
+        store.drop_key(KEY);
+        store.run_maintenance();
+        let has_dropped_bytes = |store: &Fixture| {
+            let files = store.disk.take_snapshot();
+            files.values().any(|file| file.windows(64).any(|bytes| *bytes == dropped[100..164]))
+        };
+        assert!(has_dropped_bytes(&store));
+        for _ in 0..2 {
+            let end = store.begin_full_compaction().unwrap();
+            while store.compact_before(end).unwrap() {}
+            store.crash_and_reopen();
+            assert!(!has_dropped_bytes(&store), "{retains_superseded} {size}");
+            assert!(!store.has_key(KEY).unwrap());
+            store.assert_readable(OTHER_KEY, std::slice::from_ref(&kept));
+        }
+    }
+}

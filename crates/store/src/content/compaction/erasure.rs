@@ -67,6 +67,35 @@ impl ContentStore {
         Ok(true)
     }
 
+    /// Releases every retained encoding and seals the active segment. Returns the `end` for `compact_before`.
+    pub fn begin_full_compaction(&self) -> Result<u64> {
+        // A compaction would move a retained record past the seal, or change its address.
+        let _compaction = self.compaction.lock();
+        for encoding in self.list_retained(None, usize::MAX)? {
+            self.release_retained(encoding)?;
+        }
+        self.storage.log.seal_segment()?;
+        Ok(self.storage.log.get_active_segment()?.start)
+    }
+
+    /// Does one bounded step. Returns false once no file holds garbage from before the address `end`.
+    pub fn compact_before(&self, end: u64) -> Result<bool> {
+        let (mut compaction, log) = (self.compaction.lock(), &self.storage.log);
+        if compaction.current.is_none()
+            && let Some(start) = log.find_oldest_segment(u64::MAX).filter(|&start| start < end)
+        {
+            self.begin_compaction(&mut compaction, start)?;
+        }
+        if compaction.current.is_some() {
+            return self.release_garbage(&mut compaction);
+        }
+        if self.remove_obsolete_attachments()? {
+            return Ok(true);
+        }
+        log.retry_removals()?;
+        log.sync_removals().map(|()| false)
+    }
+
     /// Removes the attachments without a record. They remain if the process that found a loss ended
     /// before its next checkpoint. This reads the whole index, and blocks writes meanwhile.
     pub fn remove_orphaned_attachments(&self) -> Result<()> {
