@@ -3,7 +3,8 @@
     DELTASTORE_BIN=BINARY measure.py [--rules 10000] [--branches 3500] [--users 6000]
 
 Each user has a denial of their own, and the other rules deny everyone. All are in the source of the
-branches, so no two users have equal rights. See journal/decisions/path-filters.md.
+branches, so no two users have equal rights. It exits with 1 if a ratio exceeds 2, or if the
+node takes over 1 GiB of memory. See journal/decisions/path-filters.md.
 """
 
 import argparse
@@ -23,6 +24,9 @@ from operations import create_user, open_dev, save_change, send_json
 
 ROUND_COUNT = 9
 CONCURRENCY = 16
+RATIO_MAX = 2
+# What docs/operator/capacity.md allows beside the caches and the requests.
+MEMORY_MIB_MAX = 1024
 # Each with the number of its requests in one round.
 TARGETS = {
     "/v1/files/game/task/0/props/p0/open.txt": 500,
@@ -79,7 +83,8 @@ async def fill_cluster(admin: Client, options: argparse.Namespace) -> list[Clien
     return users
 
 
-async def measure_limits(options: argparse.Namespace) -> None:
+async def measure_limits(options: argparse.Namespace) -> bool:
+    """Return whether the goals are met."""
     async with open_dev() as cluster:
         admin, read_target = cluster.nodes[0].client, next(iter(TARGETS))
         users = await fill_cluster(admin, options)
@@ -89,6 +94,7 @@ async def measure_limits(options: argparse.Namespace) -> None:
             print(f"{label} of each user: {cpu_us=:.0f} memory_mib={read_memory_mib(cluster)}")
         cpu_us = await measure_cpu_us(cluster, users, "/v1/list?prefix=game/&limit=1")
         print(f"first listing of each user: {cpu_us=:.0f} memory_mib={read_memory_mib(cluster)}")
+        ratios = []
         for target, count in TARGETS.items():
             rounds = [
                 [
@@ -98,10 +104,12 @@ async def measure_limits(options: argparse.Namespace) -> None:
                 for user in users[:ROUND_COUNT]
             ]
             admin_us, user_us = map(statistics.median, zip(*rounds, strict=True))
-            print(f"{target}: {admin_us=:.0f} {user_us=:.0f} ratio={user_us / admin_us:.2f}")
+            ratios.append(user_us / admin_us)
+            print(f"{target}: {admin_us=:.0f} {user_us=:.0f} ratio={ratios[-1]:.2f}")
+        return max(ratios) <= RATIO_MAX and read_memory_mib(cluster) <= MEMORY_MIB_MAX
 
 
 parser = argparse.ArgumentParser(description=__doc__)
 for name, default in [("--rules", 10_000), ("--branches", 3500), ("--users", 6000)]:
     parser.add_argument(name, type=int, default=default)
-asyncio.run(measure_limits(parser.parse_args()))
+sys.exit(not asyncio.run(measure_limits(parser.parse_args())))

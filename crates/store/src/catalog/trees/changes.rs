@@ -15,6 +15,7 @@ use super::reader::{SCAN_COUNT, TreeHead, TreeReader};
 use crate::Result;
 use crate::catalog::Catalog;
 use crate::catalog::branches::StoredBranch;
+use crate::catalog::files::File;
 use crate::catalog::numbers::NumberRow;
 use crate::catalog::tables::{StoredVersion, Tables};
 
@@ -74,20 +75,39 @@ struct ChangeSearch<'a> {
     filter: &'a ChangeFilter,
     page: ChangePage,
     byte_count: usize,
+    /// See `TreeReader::has_inherited_file`.
+    source_file: Option<File>,
 }
 
 impl TreeReader<'_> {
-    /// Returns whether `branch`, which has `row`, inherits a file in `paths`.
+    /// Returns whether `branch`, which has `row`, inherits a file in `paths`. It first tries `source_file`,
+    /// and replaces that with the source of the file that it finds: most branches have one source.
     fn has_inherited_file(
         &mut self,
         (branch, row): (&StoredBranch, &NumberRow),
         paths: &PathSet,
+        source_file: &mut Option<File>,
     ) -> Result<bool> {
+        if let Some(file) = source_file.as_ref().filter(|_| !branch.record.branch.takes_newest)
+            && let Some(suffix) = file.folded_path.strip_prefix(&branch.source)
+            && paths.contains(&[&branch.destination, suffix].concat())
+            && let heads = self.find_heads(file, &branch.source_row)?
+            && heads.iter().any(|loaded| loaded.head.entry.content.is_some())
+        {
+            return Ok(true);
+        }
         let (destination, run) =
             (branch.get_destination_range(), paths.find_run(&branch.destination));
         // A source without a live file is refused.
-        Ok(run.is_included && run.end >= destination.end
-            || self.has_selected_live_file((paths, &destination), row)?)
+        if run.is_included && run.end >= destination.end {
+            return Ok(true);
+        }
+        let Some(path) = self.find_selected_live_file((paths, &destination), row)? else {
+            return Ok(false);
+        };
+        let source_path = [&branch.source, &path[branch.destination.len()..]].concat();
+        *source_file = Some(self.tables.get_file(&source_path)?);
+        Ok(true)
     }
 }
 
@@ -162,7 +182,9 @@ impl Tables {
     /// Returns whether the change or branch at `row` has a version in `paths`.
     fn has_version_in(&self, row: &NumberRow, paths: &PathSet) -> Result<bool> {
         match self.find_row_branch(row) {
-            Some(branch) => TreeReader::new(self).has_inherited_file((&branch, row), paths),
+            Some(branch) => {
+                TreeReader::new(self).has_inherited_file((&branch, row), paths, &mut None)
+            }
             None => {
                 self.visit_version(row.change_address, |first| self.has_entry_in(&first, paths))
             }
@@ -222,7 +244,7 @@ impl ChangeSearch<'_> {
         let (tables, paths) = (self.tables, &self.filter.paths);
         if let Some(branch) = tables.find_row_branch(row) {
             let is_selected = self.is_selected_author(&branch.record.branch.header.author)
-                && self.reader.has_inherited_file((&branch, row), paths)?;
+                && self.reader.has_inherited_file((&branch, row), paths, &mut self.source_file)?;
             return is_selected.then(|| tables.describe_number(row)).transpose();
         }
         tables.visit_version(row.change_address, |first| {
@@ -360,7 +382,8 @@ impl Catalog {
         let remaining = filter.numbers.start.max(1)..filter.numbers.end;
         let page = ChangePage { changes: Vec::new(), remaining, unfinished_operations: Vec::new() };
         let reader = TreeReader::new(tables);
-        let mut search = ChangeSearch { tables, reader, filter, page, byte_count: 0 };
+        let mut search =
+            ChangeSearch { tables, reader, filter, page, byte_count: 0, source_file: None };
         if filter.times_us != (i64::MIN..=i64::MAX) {
             let start = search.find_time_boundary(|time_us| time_us < *filter.times_us.start())?;
             let end = search.find_time_boundary(|time_us| time_us <= *filter.times_us.end())?;

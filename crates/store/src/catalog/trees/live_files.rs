@@ -31,38 +31,47 @@ impl TreeReader<'_> {
         self.has_selected_live_file((&PathSet::from_iter([range.clone()]), range), row)
     }
 
-    /// Like `has_live_file`, for the files of a set within a range. The search is breadth first, so a
-    /// deleted directory does not hide its live siblings for long.
+    /// Like `has_live_file`, for the files of a set within a range.
     pub fn has_selected_live_file(
+        &mut self,
+        selection: (&PathSet, &PathRange),
+        row: &NumberRow,
+    ) -> Result<bool> {
+        Ok(self.find_selected_live_file(selection, row)?.is_some())
+    }
+
+    /// Returns the folded path of such a file. The search is breadth first, so a deleted directory does
+    /// not hide its live siblings for long.
+    pub fn find_selected_live_file(
         &mut self,
         (paths, bounds): (&PathSet, &PathRange),
         row: &NumberRow,
-    ) -> Result<bool> {
+    ) -> Result<Option<String>> {
         let mut ranges = VecDeque::from([bounds.clone()]);
         while let Some(range) = ranges.pop_front() {
             let mut deleted_count = 0;
-            // It breaks with the last deleted path, or with none at a live file.
+            // It breaks with the last path, and with whether that file is live.
             let flow = self.tables.scan_selection((paths, &range), row.number, |file| {
                 let heads = self.find_heads(&file, row)?;
                 if heads.iter().any(|loaded| loaded.head.entry.content.is_some()) {
-                    return Ok(ControlFlow::Break(None));
+                    return Ok(ControlFlow::Break((file.folded_path, true)));
                 }
                 deleted_count += 1;
                 Ok(match deleted_count < DELETED_FILE_COUNT_MAX {
                     true => ControlFlow::Continue(()),
-                    false => ControlFlow::Break(Some(file.folded_path)),
+                    false => ControlFlow::Break((file.folded_path, false)),
                 })
             })?;
             self.skipped_count += deleted_count;
             match flow {
                 ControlFlow::Continue(()) => {}
-                ControlFlow::Break(None) => return Ok(true),
-                ControlFlow::Break(Some(path)) => {
+                ControlFlow::Break((path, true)) => return Ok(Some(path)),
+                ControlFlow::Break((path, false)) => {
                     let start = [path.as_bytes(), &[0]].concat();
                     ranges.extend(split_range(PathRange { start, ..range }));
                 }
             }
         }
-        Ok(false)
+        Ok(None)
     }
 }
