@@ -1,7 +1,7 @@
 """What a denial must not do to the user's other files, and to those of other users."""
 
 from access.helpers import create_rule, edit_access
-from operations import open_dev, run_cli
+from operations import create_user, open_dev, run_cli, send_json
 from shelves.helpers import clone_workspace, join_project
 
 
@@ -57,5 +57,33 @@ async def test_lock_on_a_denied_path_blocks_no_other_release(tmp_path):
         await edit_access(admin, create_rule("deny", "kim", "game/secret"))
         assert "no longer exists" not in str(await kim.run_command("edit", "--close", "a.blend"))
         assert await list_locked_paths() == ["game/b.blend", "game/secret/boss.blend"]
-        assert "may stay locked" in str(await kim.run_command("unlock", "."))
-        assert await list_locked_paths() == ["game/secret/boss.blend"]
+        lock = (await admin.send_request("GET", "/v1/locks?prefix=game/secret/")).get_json()
+        locks = [{name: lock["locks"][0][name] for name in ("path", "grant")}]
+        other = await create_user(admin, "lee", write=["game/art"])
+        reply = await send_json(other, "POST", "/v1/locks/release", locks=locks)
+        reply.check_error(403, "forbidden")
+        assert "may stay locked" not in str(await kim.run_command("unlock", "."))
+        assert await list_locked_paths() == []
+
+
+async def test_changes_list_exactly_the_branches_that_inherit_a_readable_file():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        kim = await create_user(admin, "kim", read=["game/task"])
+
+        async def create_branch(name):
+            arguments = ("game/main", f"game/task/{name}", "-m", name)
+            await run_cli(admin, "branch", "create", *arguments)
+
+        await admin.save_file("game/main/secret", b"1")
+        await create_branch("before")
+        version = await admin.save_file("game/main/open", b"1")
+        for name in ("first", "denied", "second"):
+            await create_branch(name)
+        (await admin.send_save("DELETE", version["path"], parent=version["id"])).get_json(201)
+        await create_branch("after")
+        paths = ("game/main/secret", "game/task/denied/open")
+        await edit_access(admin, *(create_rule("deny", "kim", path) for path in paths))
+        for order, expected in (("true", ["first", "second"]), ("false", ["second", "first"])):
+            reply = await kim.send_request("GET", f"/v1/changes?prefix=game/&oldest_first={order}")
+            assert [change["message"] for change in reply.get_json()["changes"]] == expected

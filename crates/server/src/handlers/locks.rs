@@ -117,14 +117,30 @@ pub async fn acquire_locks(call: &mut Call) -> HandlerResult {
     submit_action(call, id, &workspace, action).await
 }
 
-/// A holder whose token has lost the write right can still release.
+async fn holds_lock(call: &Call, path: &FilePath, grant: LockRequestId) -> Result<bool> {
+    let prefix = PathPrefix::from_folded(path.get_folded());
+    let query = LockQuery { prefix, after: None, limit: 1, lists_broken: false };
+    let locks = call.service.node.list_locks(query).await?;
+    Ok(locks
+        .iter()
+        .any(|lock| lock.grant == grant && *lock.owner.user == *call.principal.get_user()))
+}
+
+/// A holder needs no right to the path. Any other unreadable path is skipped, or refused if no path remains.
 pub async fn release_locks(call: &mut Call) -> HandlerResult {
     let (ReleaseRequest { locks, saved_change }, id) = read_request(call).await?;
     let mut grants = Vec::new();
     check_limit("path_count", locks.len() as u64, LOCK_PATH_COUNT_MAX as u64)?;
     for lock in &locks {
-        let file = call.principal.parse_readable(&lock.path)?;
-        grants.push((find_logged_path(&call.service.node, file, lock).await?, lock.grant));
+        let file = FilePath::parse(&lock.path)?;
+        let is_readable = call.principal.can_read(&file);
+        let path = find_logged_path(&call.service.node, file, lock).await?;
+        if is_readable || holds_lock(call, &path, lock.grant).await? {
+            grants.push((path, lock.grant));
+        }
+    }
+    if let Some(lock) = locks.first().filter(|_| grants.is_empty()) {
+        call.principal.parse_readable(&lock.path)?;
     }
     submit_action(call, id, "", LockAction::Release { grants, saved_change }).await
 }
