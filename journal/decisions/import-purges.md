@@ -16,6 +16,6 @@ Before each change, the importer asks for the number of purged contents. If that
 
 **Cost**, not measured at scale. One more request to the local site for each change. After a purge or a restart, the first import at a node waits for one search of all depots. Two imports of one repository are no longer independent: what is purged in one is omitted from the other. An import token that knows a commit id learns the hashes and sizes of that repository's purged contents, which any correct omission reveals to a guess.
 
-**Limit.** A line that 0.3.0 or earlier imported has no mark of its prefix, unless it is a branch. There, a purged version without a commit that git still knows counts only for runs that name the line.
+**Limit.** A line that 0.3.0 or earlier imported has no mark of its prefix, unless it is a branch, so [its directory is inferred](../bugs/purge/import-misses-purge-in-unmarked-line.md).
 
 **Test.** The tests with `purge` in `import/histories.rs` and `tests/upgrade/test_git_import.py`.

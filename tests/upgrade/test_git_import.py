@@ -267,7 +267,6 @@ def test_import_keeps_its_times_after_a_release_has_read_other_depots(release, c
 
 
 @pytest.mark.skipif(RELEASE_VERSION != "0.3.0", reason="one release shows this")
-@create_known_issue("nothing marks the prefix of a main line that this release imported")
 def test_import_omits_a_saved_content_that_was_purged_in_a_main_line_of_a_release(
     release, current, tmp_path
 ):

@@ -41,6 +41,8 @@ struct ImportStart {
     commits: Vec<String>,
     /// For a branch, a file of its main line.
     main_path: Option<FilePath>,
+    /// The commit of a first version without a mark of its prefix, as releases through 0.3.0 stored it.
+    unmarked_commit: Option<String>,
 }
 
 #[derive(Default)]
@@ -92,7 +94,7 @@ async fn find_import_start(node: &Arc<Node>, directory: &str) -> Result<ImportSt
     let prefix = PathPrefix::from_folded(directory);
     // A branch that starts with an empty tree has only the claim.
     let commits = Vec::from_iter(read_claim(node, &prefix, GIT_BRANCH_POINT_CLAIM).await?);
-    let mut start = ImportStart { commits, main_path: None };
+    let mut start = ImportStart { commits, ..ImportStart::default() };
     let depot = prefix.get_depot().unwrap_or_default();
     let number = node.find_numbered_change(depot, NumberQuery::Last).await?.number;
     if let Some((_, Entry { attributes, copied_from, .. })) =
@@ -102,6 +104,8 @@ async fn find_import_start(node: &Arc<Node>, directory: &str) -> Result<ImportSt
         if has_mark(GIT_PREFIX_ATTRIBUTE) || has_mark(GIT_BRANCH_POINT_ATTRIBUTE) {
             start.commits.extend(attributes.get(GIT_COMMIT_ATTRIBUTE).map(Into::into));
             start.main_path = copied_from.map(|source| source.path);
+        } else if attributes.get(GIT_PREFIX_ATTRIBUTE).is_none() {
+            start.unmarked_commit = attributes.get(GIT_COMMIT_ATTRIBUTE).map(Into::into);
         }
     }
     Ok(start)
@@ -122,14 +126,18 @@ impl Search {
             Vec::from_iter(entry.attributes.get(GIT_COMMIT_ATTRIBUTE).map(Into::into));
         let (mut paths, mut visited_directories) = (vec![entry.path.clone()], BTreeSet::new());
         while let Some(path) = paths.pop() {
-            let path = path.get_folded();
-            for directory in path.match_indices('/').map(|(index, _)| &path[..=index]) {
+            let (path, mut has_inner_start) = (path.get_folded(), false);
+            for directory in path.rmatch_indices('/').map(|(index, _)| &path[..=index]) {
                 if !self.starts.contains_key(directory) {
                     self.starts.insert(directory.into(), find_import_start(node, directory).await?);
                 }
+                let start = &self.starts[directory];
+                // An outer directory may hold the imports of several repositories.
+                commits.extend(start.unmarked_commit.clone().filter(|_| !has_inner_start));
+                has_inner_start |= start.unmarked_commit.is_some() || !start.commits.is_empty();
                 if visited_directories.insert(directory.to_owned()) {
-                    commits.extend_from_slice(&self.starts[directory].commits);
-                    paths.extend(self.starts[directory].main_path.clone());
+                    commits.extend_from_slice(&start.commits);
+                    paths.extend(start.main_path.clone());
                 }
             }
         }

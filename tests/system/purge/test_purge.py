@@ -381,6 +381,24 @@ async def test_purge_selects_a_version_that_arrives_with_its_preview():
             (await admin.read_file(version["path"], version["id"])).check_error(410, "purged")
 
 
+async def fetch_purged_sizes(admin, commit):
+    reply = await send_json(admin, "POST", "/v1/purges/repository", commits=[commit])
+    sizes = reply.get_json()["sizes"]
+    return await fetch_purged_sizes(admin, commit) if sizes is None else sizes
+
+
+async def test_saved_content_belongs_to_the_innermost_import_without_a_mark_of_its_prefix():
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        for name in ("tools", "game"):
+            attributes = {"attribute": f"git_commit={name}"}
+            (await admin.send_save("PUT", f"shared/{name}/a", b"1", **attributes)).get_json(201)
+        leaked = await admin.save_file("shared/game/keys/key", SECRET)
+        await run_cli(admin, "purge", leaked["path"], "--yes")
+        assert await fetch_purged_sizes(admin, "game") == {leaked["hash"]: len(SECRET)}
+        assert await fetch_purged_sizes(admin, "tools") == {}
+
+
 async def test_repository_purges_need_the_import_right_and_cover_every_page_of_the_search():
     async with open_dev() as cluster:
         admin = cluster.nodes[0].client
@@ -394,14 +412,8 @@ async def test_repository_purges_need_the_import_right_and_cover_every_page_of_t
         attributes = {"attribute": "git_commit=abc"}
         (await admin.send_save("PUT", "game/imported", **source, **attributes)).get_json(201)
         await run_cli(admin, "purge", "game/key", "--yes")
-
-        async def fetch_sizes(commit):
-            reply = await send_json(admin, "POST", "/v1/purges/repository", commits=[commit])
-            sizes = reply.get_json()["sizes"]
-            return await fetch_sizes(commit) if sizes is None else sizes
-
-        assert await fetch_sizes("abc") == {leaked["hash"]: len(SECRET)}
-        assert await fetch_sizes("other") == {}
+        assert await fetch_purged_sizes(admin, "abc") == {leaked["hash"]: len(SECRET)}
+        assert await fetch_purged_sizes(admin, "other") == {}
         writer = await create_user(admin, write=[""])
         reply = await send_json(writer, "POST", "/v1/purges/repository", commits=["abc"])
         reply.check_error(403, "forbidden")
