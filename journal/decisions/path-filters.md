@@ -17,7 +17,7 @@ A check walks the trie with the set of nodes of the path and of its sources. A s
 A replica gets the nodes with exclusions under the listed directory, and their hash names the rights there. Scans follow the files, and ask the filter where a run of equal paths ends.
 
 The fixed point also denies paths that no branch has filled, such as `main/old/old/secret` after a branch of `main` into `main/old`. Such a file would be a copy after one more merge, so that is the safe side.
-The same holds for a branch that is made into `main` after `main` was branched: the older branch denies those paths too. The order of the mappings cannot exclude that, because imports and concurrent branches break it, and the rules do not know the depots' numbers.
+The same holds for a branch that is made into `main` after `main` was branched: the order of the mappings cannot exclude it, because imports and concurrent branches break that order. So [the later branch records it](later-branches.md).
 
 ## Keys for workspaces
 
@@ -30,7 +30,7 @@ Each bound denies, except the last.
 
 - Resolving one source takes at most 100,000 steps. Otherwise its destination is denied to every user with a denial.
 - A directory has at most 16,384 sources with exclusions, and those above one path have 16 times that together.
-- The expansion of a workspace's keys has a budget; past it a poll fails and names the remedy.
+- The expansion of a workspace's keys has a budget; past it a poll fails and names the remedy. Reporting the rest as permitted would make a workspace take denied files for deleted ones, so only a client that evaluates the graph itself could do without the keys.
 
 ## Cost
 

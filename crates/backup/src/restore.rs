@@ -9,12 +9,12 @@ use anyhow::{Context, Result, ensure};
 use deltastore_client::Client;
 use deltastore_delta::{EncodeOptions, encode_snapshot};
 use deltastore_model::api::{
-    COMPLETE_PROGRESS, RestoreRequest, RestoreStatus, RestoreStep, RestoredContent,
+    BranchMapping, COMPLETE_PROGRESS, RestoreRequest, RestoreStatus, RestoreStep, RestoredContent,
     VersionReference, parse_purge_path,
 };
 use deltastore_model::{
-    ChangeId, ChangeRecord, ContentHash, LogEntry, LogHead, LogOperation, Name, Partition,
-    RestoreId, StorageKey, Version,
+    ChangeId, ChangeRecord, ContentHash, LogEntry, LogHead, LogOperation, Name, NumberedBranch,
+    Partition, RestoreId, StorageKey, Version,
 };
 use deltastore_store::StoreError;
 use deltastore_system::run_blocking;
@@ -468,6 +468,15 @@ impl Backup {
         restore.send_records(Vec::new(), last_entries, 0).await?;
         if is_whole && damaged_versions.is_empty() && uncopied_versions.is_empty() {
             restore.send_records(Vec::new(), Vec::new(), COMPLETE_PROGRESS).await?;
+        }
+        if has_lost_system_records {
+            // The mappings make the denials which the operator repeats reach every branch.
+            let branches = backup.catalog.list_branches("")?.into_iter();
+            let mappings = branches.map(|NumberedBranch { branch, .. }| BranchMapping {
+                source: branch.source.directory.to_string(),
+                destination: branch.destination.to_string(),
+            });
+            restore.run_step(RestoreStep::DenyEveryone(mappings.collect())).await?;
         }
         restore.run_step(RestoreStep::Finish { keeps_tokens }).await?;
         Ok(RestoreReport {

@@ -388,6 +388,9 @@ impl Restorer {
                 self.run_actions(id, create_action).await?
             }
             RestoreStep::Finish { keeps_tokens } => self.finish_restore(id, keeps_tokens).await?,
+            RestoreStep::DenyEveryone(_) => {
+                return refuse("the caller converts a denial to changes");
+            }
         };
         let progress = states.iter().map(|state| state.mark.map_or(0, |mark| mark.progress)).min();
         let is_finished = states.iter().all(|state| state.mark.is_none());

@@ -18,6 +18,7 @@ use crate::certificates::{Certificates, watch_reload_signal};
 use crate::config::NodeConfig;
 use crate::data_disk_monitor::DataDiskMonitor;
 use crate::disks::{list_content_directories, reload_disks_on_signals};
+use crate::handlers::branch_attempts::withdraw_failed_attempts;
 use crate::listener::serve_clients;
 use crate::process::{Process, execute_installed_binary, take_inherited_listener};
 use crate::provision::update_layout_file;
@@ -113,7 +114,11 @@ fn start_service(
     tokio::spawn(async move {
         let Service { revocations, uploads, node, limits, .. } = &*background;
         let interval = Duration::from_millis(limits.revocation_interval_ms);
-        tokio::join!(revocations.poll_forever(node, interval), uploads.expire_forever(node));
+        tokio::join!(
+            revocations.poll_forever(node, interval),
+            uploads.expire_forever(node),
+            withdraw_failed_attempts(&background, interval)
+        );
     });
     Ok(service)
 }

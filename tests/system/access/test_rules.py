@@ -166,7 +166,6 @@ async def test_denial_maps_only_into_a_branch_that_has_won_its_race(rival: str) 
             assert await get_read_statuses(cluster, kim, path) == {expected_status}
 
 
-@pytest.mark.xfail(strict=True, raises=PermissionError, reason="the mapping precedes the branch")
 async def test_branch_that_its_failed_node_never_created_maps_no_denial() -> None:
     async with open_dev(nodes=3) as cluster:
         creator, admin, absent = cluster.nodes[0], cluster.nodes[1].client, cluster.nodes[-1]
@@ -200,8 +199,27 @@ async def test_branch_that_its_failed_node_never_created_maps_no_denial() -> Non
         for index in itertools.count():
             if await abandon_branch(f"game/next{index}"):
                 break
-        if (await kim.read_file(SECRET.replace("main", f"next{index}"))).status == 403:
-            raise PermissionError("the denial applies to a file that is no copy")
+
+        async def find_denial() -> str | None:
+            reply = await kim.read_file(SECRET.replace("main", f"next{index}"))
+            return None if reply.status == 200 else "the denial applies to a file that is no copy"
+
+        await wait_until(find_denial)
+
+
+async def test_branch_with_saves_keeps_its_mapping_while_attempts_are_examined() -> None:
+    async with open_dev("--set", "limits.revocation_interval_ms=20") as cluster:
+        admin = cluster.nodes[0].client
+        kim = await create_user(admin, "kim", read=[""])
+        await admin.save_file(SECRET, b"plan")
+        await edit_access(admin, create_rule("deny", "kim", "game/main/props/secret"))
+        destinations = [f"game/next{index}" for index in range(20)]
+        for destination in destinations:
+            await run_cli(admin, "branch", "create", "game/main", destination)
+            await admin.save_file(f"{destination}/a", b"own")
+        for destination in destinations:
+            path = SECRET.replace("game/main", destination)
+            assert await get_read_statuses(cluster, kim, path) == {403}
 
 
 async def test_waiting_request_returns_nothing_of_a_branch_that_is_created_meanwhile() -> None:

@@ -1,10 +1,12 @@
 """Purges, access rules and tags outlast a damaged record of a backup, and stay in their cluster."""
 
 import pytest
+from aiohttp import web
 
 from backup.test_backup import restore_in_place
 from backup.test_backup_damage import flip_bit
 from operations import create_user, open_dev, run_cli, send_json
+from purge.test_purge import open_intercepting_proxy
 
 SECRET_PATH = "game/secret/plan"
 
@@ -54,6 +56,34 @@ async def test_damaged_record_discloses_no_denied_or_purged_file(tmp_path, marke
         assert {branch["destination"].rstrip("/") for branch in rules["branches"]} == {
             "game/branch"
         }
+
+
+async def test_damaged_restore_denies_everyone_although_its_command_ends_at_its_last_step(tmp_path):
+    async with open_dev() as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file(SECRET_PATH, b"plan")
+        await run_cli(admin, "access", "grant", "user:ada", "--read", "game")
+        await run_cli(admin, "access", "deny", "user:ada", "game/secret")
+        for index in range(7):
+            await run_cli(admin, "branch", "create", "game/secret", f"game/branch{index}")
+        await run_cli(admin, "backup", "create", tmp_path)
+        (log,) = tmp_path.glob("catalog-*.log")
+        flip_bit(log, log.read_bytes().index(b'"effect":"deny"'))
+        flip_bit(tmp_path / "system-records.v1", 40)
+        await empty_cluster(cluster)
+
+        async def refuse_edit(request):
+            error = {"error": "invalid_request", "message": "the command has ended"}
+            return web.json_response(error, status=400) if request.path == "/v1/access" else None
+
+        async with open_intercepting_proxy(admin, refuse_edit) as client:
+            arguments = ("backup", "restore", tmp_path, "--allow-damage")
+            await run_cli(client, *arguments, expected_status=1, DELTASTORE_DISCOVER_NODES="false")
+        assert await get_status(await create_user(admin, read=["game/"]), SECRET_PATH) == 403
+        rules = await run_cli(admin, "access", "list")
+        assert len(rules["branches"]) == 7
+        await run_cli(admin, "access", "remove", rules["rules"][-1]["id"])
+        assert await get_status(await create_user(admin, read=["game/"]), SECRET_PATH) == 200
 
 
 async def test_purge_after_a_restore_applies_to_the_same_backup(tmp_path):

@@ -5,13 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, ensure};
+use anyhow::ensure;
 use deltastore_backup::{Backup, CreateReport, LaterPurges, RestoreOptions};
 use deltastore_client::{Client, Purge};
-use deltastore_model::api::{
-    AccessEdit, AccessRule, BranchMapping, ClusterReply, Effect, Right, Subject, VersionDocument,
-    VersionReference,
-};
+use deltastore_model::api::{ClusterReply, VersionDocument, VersionReference};
 use deltastore_model::{ChangeId, Name};
 use serde_json::json;
 
@@ -181,25 +178,6 @@ async fn wait_until_ready(client: &Client) {
     print_warning("some nodes are still catching up; see `deltastore cluster status`");
 }
 
-/// Also maps every branch again, so that the denials which the operator repeats reach it.
-async fn deny_everyone(client: &Client) -> deltastore_client::Result<()> {
-    /// A request of edits has at most 16 KiB, and a mapping two paths.
-    const EDIT_COUNT_MAX: usize = 4;
-    let (effect, subject, right) = (Effect::Deny, Subject::Everyone, Right::Read);
-    let rule = AccessRule { effect, subject, right, path: String::new() };
-    client.edit_access(vec![AccessEdit::AddRule { rule, before: None }]).await?;
-    let edits = client.list_branches("").await?.into_iter().map(|branch| {
-        AccessEdit::AddBranch(BranchMapping {
-            source: branch.source,
-            destination: branch.destination,
-        })
-    });
-    for edits in Vec::from_iter(edits).chunks(EDIT_COUNT_MAX) {
-        client.edit_access(edits.into()).await?;
-    }
-    Ok(())
-}
-
 async fn restore_backup(
     directory: &Path,
     options: RestoreOptions,
@@ -229,10 +207,6 @@ async fn restore_backup(
     }
     let report = backup.restore_cluster(&client, &options, &create_reporter()).await?;
     wait_until_ready(&client).await;
-    if report.has_lost_system_records {
-        let denied = deny_everyone(&client).await;
-        denied.context("cannot deny access after the loss of rules; run the restore again")?;
-    }
     let is_intact = report.damaged_versions.is_empty()
         && report.uncopied_versions.is_empty()
         && !report.has_lost_records;

@@ -96,4 +96,6 @@ pub enum RestoreStep {
     CloseTimes(Vec<(Partition, ClosedTimes)>),
     /// Unless `keeps_tokens`, it first revokes every earlier token but that of the request.
     Finish { keeps_tokens: bool },
+    /// Adds a last rule that denies everyone everything, and these mappings.
+    DenyEveryone(Vec<super::BranchMapping>),
 }

@@ -11,18 +11,23 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use deltastore_cluster::{EntryRequest, EntrySource, Node, RecordCoverage};
-use deltastore_model::api::{AccessEdit, BranchMapping, covers_path, fold_rule_path};
+use deltastore_model::api::{
+    AccessEdit, AccessRule, BranchMapping, Effect, Right, Subject, covers_path, fold_rule_path,
+};
 use deltastore_model::limits::{MESSAGE_BYTES_MAX, PARENT_COUNT_MAX};
 use deltastore_model::{
-    ChangeHeader, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result, Version,
+    ChangeHeader, ChangeRecord, Entry, ErrorCode, FileHeads, FilePath, IdempotencyKey, PathPrefix,
+    Result, Version, VersionId,
 };
 use deltastore_store::cache::MemoryCache;
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use super::evaluation::{Cached, create_rule_cache};
+use super::omissions::Omission;
+use super::records::create_local_record;
 use super::rules::RuleSet;
-use super::{Principal, TokenId};
+use super::{Principal, TokenId, generate_edit_id};
 
 const EDIT_DIRECTORY: &str = "revocations/access/edits/";
 const TIP_NAME: &str = "revocations/access/tip";
@@ -47,6 +52,8 @@ pub(super) struct EditContent {
     /// Attempts that can create no branch. Their records do not apply, whatever their numbers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_attempt_ids: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub omission: Option<Omission>,
 }
 
 /// The result of all edits that a node had at one time.
@@ -65,16 +72,17 @@ impl AccessState {
             records.clone().flat_map(|record| &record.content.failed_attempt_ids).collect();
         let mut mappings = Vec::new();
         for record in records.filter(|record| request_ids.insert(record.request_id.clone())) {
-            let EditContent { edits, attempt_id, .. } = &record.content;
+            let EditContent { edits, attempt_id, omission, .. } = &record.content;
             if attempt_id.as_ref().is_some_and(|id| failed_ids.contains(id)) {
                 continue;
             }
             for edit in edits {
-                rule_set.apply_edit(edit);
+                rule_set.apply_edit(edit, attempt_id.is_some());
                 if let AccessEdit::AddBranch(mapping) = edit {
                     mappings.push((mapping.clone(), attempt_id.clone()));
                 }
             }
+            omission.iter().for_each(|omission| rule_set.apply_omission(omission));
         }
         for (prefix, error) in rule_set.policies.compile_patterns() {
             tracing::error!(%error, prefix, "invalid policy");
@@ -102,6 +110,11 @@ impl AccessState {
             }
         }
         ids
+    }
+
+    /// Returns the attempts that have not failed, each with its mapping.
+    pub fn list_attempts(&self) -> impl Iterator<Item = (&str, &BranchMapping)> {
+        self.mappings.iter().filter_map(|(mapping, id)| Some((id.as_deref()?, mapping)))
     }
 
     pub fn has_request(&self, request_id: &str) -> bool {
@@ -217,16 +230,20 @@ pub(super) async fn list_acknowledged_edits(node: &Node) -> Result<Vec<FilePath>
     Ok(paths.collect::<Result<HashSet<_>>>()?.into_iter().collect())
 }
 
-/// Saves `content` after all that this site has, and returns the path of their file.
-pub(super) async fn save_edits(
-    node: &Node,
-    author: &str,
-    request_id: &str,
-    content: EditContent,
-) -> Result<FilePath> {
-    let heads = list_last_edits(node).await?;
+/// Returns the number that follows `heads`, and the parents of the tip for it.
+fn find_next_edit(heads: &[Version]) -> Result<(u64, Vec<VersionId>)> {
     let numbers = heads.iter().map(|head| Ok(parse_record(head)?.number));
     let number = numbers.collect::<Result<Vec<_>>>()?.into_iter().max().unwrap_or(0) + 1;
+    Ok((number, heads.iter().take(PARENT_COUNT_MAX).map(|head| head.id).collect()))
+}
+
+/// Returns the path of a new edit's file, and the header of its change.
+fn create_edit_header(
+    author: &str,
+    request_id: &str,
+    number: u64,
+    content: EditContent,
+) -> Result<(FilePath, ChangeHeader)> {
     let name = hex::encode(rand::random::<[u8; 16]>());
     let (path, idempotency_key) =
         (create_edit_path(&name)?, IdempotencyKey::compute(name.as_bytes()));
@@ -244,6 +261,18 @@ pub(super) async fn save_edits(
         message: message.into(),
         authored_time_us: None,
     };
+    Ok((path, header))
+}
+
+/// Saves `content` after all that this site has, and returns the path of their file.
+pub(super) async fn save_edits(
+    node: &Node,
+    author: &str,
+    request_id: &str,
+    content: EditContent,
+) -> Result<FilePath> {
+    let (number, parents) = find_next_edit(&list_last_edits(node).await?)?;
+    let (path, header) = create_edit_header(author, request_id, number, content)?;
     let create_entry = |path, parents| EntryRequest {
         path,
         parents,
@@ -251,8 +280,34 @@ pub(super) async fn save_edits(
         source: EntrySource::Deletion,
         origin: None,
     };
-    let parents = heads.iter().take(PARENT_COUNT_MAX).map(|head| head.id).collect();
     let entries =
         vec![create_entry(path.clone(), Vec::new()), create_entry(create_tip_path(), parents)];
     node.save_change(header, entries).await.map(|_| path)
+}
+
+/// Returns the changes that deny everyone everything and add `mappings`, for a restore to store before
+/// its cluster serves anyone.
+pub async fn create_denial_records(
+    node: &Node,
+    author: &str,
+    mappings: Vec<BranchMapping>,
+) -> Result<Vec<ChangeRecord>> {
+    /// A record has at most `MESSAGE_BYTES_MAX`, and a mapping two paths.
+    const EDIT_COUNT_MAX: usize = 3;
+    let (effect, subject, right) = (Effect::Deny, Subject::Everyone, Right::Read);
+    let rule = AccessRule { effect, subject, right, path: String::new() };
+    let mut edits = vec![AccessEdit::AddRule { rule, before: None }];
+    edits.extend(mappings.into_iter().map(AccessEdit::AddBranch));
+    let (files, _) = node.list_records(&PathPrefix::create_system_prefix(TIP_NAME)?).await?;
+    let (first_number, mut parents) = find_next_edit(files.first().map_or(&[], |file| &file.0))?;
+    let mut records = Vec::new();
+    for (number, edits) in (first_number..).zip(edits.chunks(EDIT_COUNT_MAX)) {
+        let content = EditContent { edits: edits.into(), ..Default::default() };
+        let (path, header) = create_edit_header(author, &generate_edit_id(), number, content)?;
+        let tip = Entry { parents, ..Entry::new(create_tip_path()) };
+        let record = create_local_record(node, header, vec![Entry::new(path), tip])?;
+        parents = vec![record.change.get_id().get_version_id(1)];
+        records.push(record);
+    }
+    Ok(records)
 }

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use deltastore_cluster::{EntryRequest, EntrySource, Node};
 use deltastore_model::api::{Identity, RevocationTimeReply};
-use deltastore_model::{ChangeHeader, FileHeads, FilePath, IdempotencyKey, PathPrefix, Result};
+use deltastore_model::{
+    Change, ChangeHeader, ChangeRecord, Entry, FileHeads, FilePath, IdempotencyKey, PathPrefix,
+    Result, Stamp,
+};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -78,4 +81,15 @@ fn parse_tokens(files: &[FileHeads]) -> Vec<(TokenRecord, String)> {
         .collect();
     tokens.sort_by_key(|(record, _)| record.identity.issued);
     tokens
+}
+
+/// Returns the record of a change without contents, stamped now, which a restore can store.
+pub(super) fn create_local_record(
+    node: &Node,
+    header: ChangeHeader,
+    entries: Vec<Entry>,
+) -> Result<ChangeRecord> {
+    let time_us = Timestamp::now().as_microsecond() as u64;
+    let stamp = Stamp { time_us, site: node.get_site_name().clone(), is_forced: false };
+    Ok(ChangeRecord { change: Change::new(header, entries)?.into(), stamp })
 }

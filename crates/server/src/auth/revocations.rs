@@ -24,8 +24,8 @@ use deltastore_model::api::{
     UnconfirmedNodes, create_purge_prefix,
 };
 use deltastore_model::{
-    Change, ChangeHeader, ChangeRecord, Entry, Error, ErrorCode, FileHeads, FilePath, HistoryId,
-    Name, PathPrefix, Result, Stamp,
+    ChangeHeader, ChangeRecord, Entry, Error, ErrorCode, FileHeads, FilePath, HistoryId, Name,
+    PathPrefix, Result,
 };
 use futures::StreamExt;
 use futures::future::join_all;
@@ -35,10 +35,10 @@ use tokio::sync::{Mutex, Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::access_log::{AccessLog, EditContent, list_acknowledged_edits, save_edits};
-use super::records::{find_revocation_time, list_issued_tokens, save_record};
+use super::records::{create_local_record, find_revocation_time, list_issued_tokens, save_record};
 use super::rights::parse_token_id;
 use super::secret::read_identity;
-use super::{ClusterSecret, Principal, TokenId};
+use super::{ClusterSecret, Omission, Principal, TokenId};
 
 const DIRECTORY: &str = "revocations/";
 /// How long a request waits for the first load after a start.
@@ -279,6 +279,21 @@ impl Revocations {
         failed_attempt_ids: Vec<String>,
     ) -> Result<FilePath> {
         let content = EditContent { failed_attempt_ids, ..Default::default() };
+        save_edits(node, author, &generate_edit_id(), content).await
+    }
+
+    /// Saves `omission`, and returns the path to announce.
+    pub async fn add_omission(
+        &self,
+        node: &Node,
+        author: &str,
+        (omission, attempt_id): (Omission, Option<&str>),
+    ) -> Result<FilePath> {
+        let content = EditContent {
+            omission: Some(omission),
+            attempt_id: attempt_id.map(Into::into),
+            ..Default::default()
+        };
         save_edits(node, author, &generate_edit_id(), content).await
     }
 
@@ -569,9 +584,7 @@ impl Revocations {
             Ok(Entry::new(path))
         };
         let entries = names.iter().map(create_entry).collect::<Result<_>>()?;
-        let time_us = Timestamp::now().as_microsecond() as u64;
-        let stamp = Stamp { time_us, site: node.get_site_name().clone(), is_forced: false };
-        Ok(ChangeRecord { change: Change::new(header, entries)?.into(), stamp })
+        create_local_record(node, header, entries)
     }
 
     /// Makes every node of the active sites apply the revocations and purges that a restore has stored.

@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::downloads::{reserve_encoding_memory, send_encoding};
+use crate::auth::create_denial_records;
 use crate::http::*;
 use crate::service::{Call, Service};
 
@@ -63,6 +64,13 @@ pub async fn export_content(call: &mut Call) -> HandlerResult {
 pub async fn run_restore_step(call: &mut Call) -> HandlerResult {
     let request: RestoreRequest = read_request(call).await?;
     let Service { node, revocations, .. } = &*call.service;
+    if let RestoreStep::DenyEveryone(mappings) = request.step {
+        let changes = create_denial_records(node, call.principal.get_user(), mappings).await?;
+        let step = RestoreStep::Apply { changes, entries: Vec::new(), progress: 0 };
+        return reply_binary(
+            &node.run_restore_step(RestoreRequest { id: request.id, step }).await?,
+        );
+    }
     if let RestoreStep::Finish { keeps_tokens } = request.step {
         // A client repeats this step if its reply is late or lost. The revocation is stored by then.
         let is_complete = || {

@@ -10,8 +10,8 @@ use deltastore_model::{
 use hyper::StatusCode;
 
 use super::access::{register_branch, withdraw_mappings};
+use super::branch_attempts::generate_attempt_id;
 use super::tag_creation::compute_request_id;
-use crate::auth::generate_edit_id;
 use crate::deadline::Deadline;
 use crate::http::*;
 use crate::service::Call;
@@ -34,7 +34,7 @@ async fn create_mapped_branch(
     request: &BranchRequest,
     deadline: Deadline,
 ) -> Result<CreatedBranch> {
-    let (node, attempt_id) = (&call.service.node, generate_edit_id());
+    let (node, attempt_id) = (&call.service.node, generate_attempt_id(&call.service.node));
     let BranchRequest { source, destination, .. } = request;
     let registration = register_branch(call, (source, destination), Some(&attempt_id), deadline);
     let (result, may_exist) = match tokio::join!(biased; node.prepare_branch(request.clone()), registration)
