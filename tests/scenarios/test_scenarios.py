@@ -137,6 +137,7 @@ OPEN_BUGS = [
     "forced_mark_lost_splits_cluster --copy",
     "cut_off_site_misses_purge_or_revocation",
     "cut_off_site_misses_purge_or_revocation --token",
+    "cut_off_removed_node_accepts_revoked_token",
 ]
 # Their set-up must win a race. One that has lost it has shown nothing, and is repeated.
 RACING_SETUPS = [
