@@ -111,6 +111,7 @@ fn full_compaction_erases_dropped_contents_and_keeps_the_others() {
         store.insert(create_raw_request(OTHER_KEY, None, &kept)).unwrap();
         store.drop_key(KEY);
         store.run_maintenance();
+        store.sync().unwrap();
         let has_dropped_bytes = |store: &Fixture| {
             let files = store.disk.take_snapshot();
             files.values().any(|file| file.windows(64).any(|bytes| *bytes == dropped[100..164]))
