@@ -15,7 +15,6 @@ use super::reader::{SCAN_COUNT, TreeHead, TreeReader};
 use crate::Result;
 use crate::catalog::Catalog;
 use crate::catalog::branches::StoredBranch;
-use crate::catalog::files::File;
 use crate::catalog::numbers::NumberRow;
 use crate::catalog::tables::{StoredVersion, Tables};
 
@@ -76,23 +75,40 @@ struct ChangeSearch<'a> {
     page: ChangePage,
     byte_count: usize,
     /// See `TreeReader::has_inherited_file`.
-    source_file: Option<File>,
+    source_file: Option<LiveFile>,
+}
+
+/// A file that has a head with content in the trees of `numbers`.
+struct LiveFile {
+    folded_path: String,
+    numbers: RangeInclusive<ChangeNumber>,
 }
 
 impl TreeReader<'_> {
+    /// Returns the file at `folded_path` with the numbers of one of its heads in the tree at `row`.
+    fn describe_live_file(
+        &mut self,
+        folded_path: String,
+        row: &NumberRow,
+    ) -> Result<Option<LiveFile>> {
+        let heads = self.find_heads(&self.tables.get_file(&folded_path)?, row)?;
+        let live_heads = heads.iter().filter(|loaded| loaded.head.entry.content.is_some());
+        let start = live_heads.filter_map(|loaded| loaded.change.number).min();
+        Ok(start.map(|start| LiveFile { folded_path, numbers: start..=row.number }))
+    }
+
     /// Returns whether `branch`, which has `row`, inherits a file in `paths`. It first tries `source_file`,
     /// and replaces that with the source of the file that it finds: most branches have one source.
     fn has_inherited_file(
         &mut self,
         (branch, row): (&StoredBranch, &NumberRow),
         paths: &PathSet,
-        source_file: &mut Option<File>,
+        source_file: &mut Option<LiveFile>,
     ) -> Result<bool> {
         if let Some(file) = source_file.as_ref().filter(|_| !branch.record.branch.takes_newest)
             && let Some(suffix) = file.folded_path.strip_prefix(&branch.source)
+            && file.numbers.contains(&branch.source_row.number)
             && paths.contains(&[&branch.destination, suffix].concat())
-            && let heads = self.find_heads(file, &branch.source_row)?
-            && heads.iter().any(|loaded| loaded.head.entry.content.is_some())
         {
             return Ok(true);
         }
@@ -106,7 +122,12 @@ impl TreeReader<'_> {
             return Ok(false);
         };
         let source_path = [&branch.source, &path[branch.destination.len()..]].concat();
-        *source_file = Some(self.tables.get_file(&source_path)?);
+        let last_row =
+            self.tables.get_last_number_row(branch.record.branch.destination.get_depot())?;
+        *source_file = match self.describe_live_file(source_path.clone(), &last_row)? {
+            Some(file) if file.numbers.contains(&branch.source_row.number) => Some(file),
+            _ => self.describe_live_file(source_path, &branch.source_row)?,
+        };
         Ok(true)
     }
 }
