@@ -394,6 +394,8 @@ async def test_saved_content_belongs_to_the_innermost_import_without_a_mark_of_i
             attributes = {"attribute": f"git_commit={name}"}
             (await admin.send_save("PUT", f"shared/{name}/a", b"1", **attributes)).get_json(201)
         leaked = await admin.save_file("shared/game/keys/key", SECRET)
+        # The start of an import is its first numbered change.
+        assert (await admin.send_request("GET", "/v1/position?prefix=shared/")).status == 200
         await run_cli(admin, "purge", leaked["path"], "--yes")
         assert await fetch_purged_sizes(admin, "game") == {leaked["hash"]: len(SECRET)}
         assert await fetch_purged_sizes(admin, "tools") == {}
