@@ -19,9 +19,13 @@ Lines cannot tell that from a record that has moved. So a merge also applies the
 | `git merge` | 968 | 7 |
 | histogram alone | 968 | 7 |
 | always only the common matches | 1,088 | 6 |
-| **common matches if the clean results differ** | 1,019 | 6 |
+| common matches if the clean results differ | 1,019 | 6 |
+| also joining the hunks between which a unique line has moved | 1,019 | 6 |
+| **also changing the whole range in which it has moved** | 1,038 | 0 |
 
-None of ours is wrong where git is right.
+**Moved ids.** In the six, one side had deleted a record and inserted another nearby. Both diffs then match the fields in place, and move only the id, so the other side's edit went to the neighbour.
+The doubtful lines follow the id, so joining its two hunks changed nothing. Now a range between two unchanged unique lines counts as changed if a unique line moves within it.
+Of 100,000 scenes none is wrong, where 89 were, and conflicts rose from 10,098 to 10,398. Undoing 4,000 edits of this project's sources on their next versions gives 1,279 conflicts, where it gave 1,278.
 
 | CPU s to merge a mesh of 56 MB, once, on a busy machine | `merge_texts` | `git merge-file`, histogram |
 |---|---|---|
@@ -30,6 +34,16 @@ None of ours is wrong where git is right.
 | other vertices | 2.3 | 3.8 |
 | also shuffled faces | 14.8 | 4.6 |
 
-The last row, which is the Myers diff's worst case, misses the goal of twice git's time.
+The last row is the Myers diff's worst case. So that diff now skips what the first one has found reordered: over 1,024 moved unique lines, or a range that took over 1,024 hunks.
+
+| CPU s for a mesh of 62 MB, once, on a busy machine | `merge_texts` | `git merge-file`, histogram | `diff_lines` | `git diff` |
+|---|---|---|---|---|
+| one line | 4.7 | 4.9 | 1.7 | 2.8 |
+| all line ends | 4.6 | 6.5 | 1.2 | 3.0 |
+| other vertices | 3.2 | 4.2 | 1.3 | 2.5 |
+| also shuffled faces | 3.4 | 5.9 | 1.6 | 12.3 |
+| also 320,000 shuffled normals of 5,832 values | 9.1, and 16.7 without the second rule | 4.5 | 8.4 | 15.9 |
+
+The 9.1 s, which are twice git's time, are of a build with `opt-level = 1`. Nearly all of it is the first diff's Myers fallback.
 
 The wrong guess was that the library's histogram diff is bounded because it falls back to Myers. It does that only for frequent lines.

@@ -12,8 +12,8 @@ use gix_imara_diff::{Algorithm, Diff, InternedInput, Token};
 /// The most lines of both versions together that the histogram diff gets.
 const HISTOGRAM_LINES_MAX: usize = 2048;
 const SPLIT_DEPTH_MAX: usize = 4;
-/// If more unique lines than this have moved, as in a reordered export, the Myers diff matches none of them.
-const MOVED_LINES_MAX: usize = 1024;
+/// More moved unique lines, or more hunks between two unique lines, count as a reordered export.
+const REORDER_COUNT_MAX: usize = 1024;
 
 /// The line indexes `old` are replaced by `new`.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,13 +24,13 @@ pub struct Hunk {
 
 /// Returns the hunks in order. At least one unchanged line separates two of them.
 pub fn diff_lines(old: &[u8], new: &[u8]) -> Vec<Hunk> {
-    if old == new { Vec::new() } else { diff_anchored(&intern_lines(old, new)) }
+    if old == new { Vec::new() } else { diff_anchored(&intern_lines(old, new)).hunks }
 }
 
 /// Two diffs of one pair of texts. A unique line among repeated ones may have moved, or the lines around
 /// it may have, and each diff assumes one of those.
 pub struct Alignments {
-    /// The result of `diff_lines`.
+    /// The result of `diff_lines`, after `join_moves`.
     pub anchored: Vec<Hunk>,
     pub shortest: Vec<Hunk>,
     line_counts: [usize; 2],
@@ -39,8 +39,10 @@ pub struct Alignments {
 impl Alignments {
     pub fn compute(old: &[u8], new: &[u8]) -> Self {
         let (mut input, mut shortest) = (intern_lines(old, new), Differ::default());
-        let anchored = diff_anchored(&input);
-        mask_moved_lines(&mut input, &anchored);
+        let counts = count_lines(&input);
+        let differ = diff_anchored(&input);
+        let anchored = join_moves(&input, &counts, &differ.hunks);
+        mask_reordered_lines(&mut input, &counts, &differ);
         shortest.run_algorithm(Algorithm::Myers, &input, [0, 0]);
         let line_counts = [input.before.len(), input.after.len()];
         Self { anchored, shortest: shortest.hunks, line_counts }
@@ -66,10 +68,10 @@ fn intern_lines<'a>(old: &'a [u8], new: &'a [u8]) -> InternedInput<&'a [u8]> {
     InternedInput::new(byte_lines(old), byte_lines(new))
 }
 
-fn diff_anchored(input: &InternedInput<&[u8]>) -> Vec<Hunk> {
+fn diff_anchored(input: &InternedInput<&[u8]>) -> Differ {
     let mut differ = Differ::default();
     differ.diff_range(input, [0, 0], 0);
-    differ.hunks
+    differ
 }
 
 /// Returns for each old line its new index, if it has one. `ends` are the numbers of lines.
@@ -94,19 +96,49 @@ fn count_lines<T: Eq + Hash>(input: &InternedInput<T>) -> LineCounts {
     counts
 }
 
-/// Replaces the new occurrences of the unique lines that `hunks` move, if they exceed `MOVED_LINES_MAX`. The
-/// Myers diff is slowest on those, and discards a line that only one version has.
-fn mask_moved_lines(input: &mut InternedInput<&[u8]>, hunks: &[Hunk]) {
-    let indexes = hunks.iter().flat_map(|hunk| hunk.new.clone());
-    if indexes.clone().nth(MOVED_LINES_MAX).is_none() {
-        return;
+/// Returns `hunks` with a single one for each range between unchanged unique lines in which a unique line
+/// has moved. The repeated lines around it may have moved too, as the fields of a record do with its id.
+fn join_moves<T>(input: &InternedInput<T>, counts: &LineCounts, hunks: &[Hunk]) -> Vec<Hunk> {
+    let is_unique = |token: &Token| counts[token.0 as usize] == [1, 1];
+    let has_no_anchor = |left: &Hunk, right: &Hunk| {
+        !input.before[left.old.end..right.old.start].iter().any(is_unique)
+    };
+    // For each line, the last range whose old lines have it.
+    let (mut range_indexes, mut joined) = (vec![u32::MAX; counts.len()], Vec::new());
+    for (index, hunks) in (0..).zip(hunks.chunk_by(has_no_anchor)) {
+        let (first, last) = (&hunks[0], &hunks[hunks.len() - 1]);
+        for token in &input.before[first.old.start..last.old.end] {
+            range_indexes[token.0 as usize] = index;
+        }
+        let is_moved = |token: &Token| is_unique(token) && range_indexes[token.0 as usize] == index;
+        if !input.after[first.new.start..last.new.end].iter().any(is_moved) {
+            joined.extend_from_slice(hunks);
+            continue;
+        }
+        let is_repeated = |token: &&Token| !is_unique(token);
+        let before = input.before[..first.old.start].iter().rev().take_while(is_repeated).count();
+        let after = input.before[last.old.end..].iter().take_while(is_repeated).count();
+        joined.push(Hunk {
+            old: first.old.start - before..last.old.end + after,
+            new: first.new.start - before..last.new.end + after,
+        });
     }
-    let counts = count_lines(input);
+    joined
+}
+
+/// Makes the lines that `differ` has found reordered match nothing. The Myers diff is slowest on those, and
+/// discards a line that only one version has.
+fn mask_reordered_lines(input: &mut InternedInput<&[u8]>, counts: &LineCounts, differ: &Differ) {
+    // No line has these bytes.
+    let [old_mask, new_mask] = [&b"\nold"[..], b"\nnew"].map(|line| input.interner.intern(line));
+    let indexes = differ.hunks.iter().flat_map(|hunk| hunk.new.clone());
     let moved = Vec::from_iter(indexes.filter(|&i| counts[input.after[i].0 as usize] == [1, 1]));
-    if moved.len() > MOVED_LINES_MAX {
-        // No line is empty.
-        let absent = input.interner.intern(b"");
-        moved.into_iter().for_each(|index| input.after[index] = absent);
+    if moved.len() > REORDER_COUNT_MAX {
+        moved.into_iter().for_each(|index| input.after[index] = new_mask);
+    }
+    for hunk in differ.rewrites.iter().flat_map(|range| &differ.hunks[range.clone()]) {
+        input.before[hunk.old.clone()].fill(old_mask);
+        input.after[hunk.new.clone()].fill(new_mask);
     }
 }
 
@@ -141,6 +173,8 @@ fn find_anchors<T>(input: &InternedInput<T>, counts: &LineCounts) -> Vec<[usize;
 #[derive(Default)]
 struct Differ {
     hunks: Vec<Hunk>,
+    /// The indexes in `hunks` of each Myers diff that has more than `REORDER_COUNT_MAX`.
+    rewrites: Vec<Range<usize>>,
 }
 
 impl Differ {
@@ -164,7 +198,10 @@ impl Differ {
         let counts = count_lines(input);
         let anchors = find_anchors(input, &counts);
         if anchors.is_empty() || depth == SPLIT_DEPTH_MAX {
-            return self.run_algorithm(Algorithm::Myers, input, starts);
+            let first_index = self.hunks.len();
+            self.run_algorithm(Algorithm::Myers, input, starts);
+            let indexes = first_index..self.hunks.len();
+            return self.rewrites.extend((indexes.len() > REORDER_COUNT_MAX).then_some(indexes));
         }
         let (mut next, mut part) = ([0, 0], InternedInput::<u32>::default());
         for [old_end, new_end] in anchors.into_iter().chain([ends]) {
@@ -203,7 +240,7 @@ impl Differ {
 
 #[cfg(test)]
 mod tests {
-    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
     use super::*;
 
@@ -247,6 +284,27 @@ mod tests {
         let hunks = Alignments::compute(&join_lines(&old), &join_lines(&new)).compute_common();
         let lines = (1..600_000).step_by(2).map(|index| index..index + 1);
         assert!(hunks.into_iter().eq(lines.map(|old| Hunk { new: old.clone(), old })));
+    }
+
+    #[test]
+    fn a_reordered_text_is_not_aligned_twice() {
+        let mut random = StdRng::seed_from_u64(0);
+        let unique = Vec::from_iter(0..20_000);
+        let repeated = Vec::from_iter((0..20_000).map(|_| random.random_range(0..20)));
+        for old in [unique, repeated] {
+            let mut new = old.clone();
+            new.shuffle(&mut random);
+            let [old, new] = [old, new].map(|values| join_lines(&values));
+            let mut input = intern_lines(&old, &new);
+            let (counts, differ) = (count_lines(&input), diff_anchored(&input));
+            mask_reordered_lines(&mut input, &counts, &differ);
+            let counts = count_lines(&input);
+            let [old, new] = [input.before, input.after].map(|mut tokens| {
+                tokens.retain(|token| !counts[token.0 as usize].contains(&0));
+                tokens
+            });
+            assert_eq!(old, new);
+        }
     }
 
     #[test]

@@ -58,6 +58,16 @@ fn create_scenes(seed: u64) -> [String; 4] {
     scenes
 }
 
+/// In each, a side has deleted one record and inserted another, so that an id seems to move.
+#[test]
+fn an_edit_follows_the_id_of_its_record_or_conflicts() {
+    for seed in [1282, 1293, 1742, 6262, 7493, 9431] {
+        let [base, ours, theirs, expected] = create_scenes(seed).map(String::into_bytes);
+        let merged = merge_texts(&base, &ours, &theirs);
+        assert!(merged.has_conflicts || merged.bytes == expected, "seed={seed}");
+    }
+}
+
 #[test]
 fn no_clean_merge_is_wrong_where_git_is_right() {
     let scene_count = std::env::var("DELTASTORE_SCENE_COUNT").map_or(600, |n| n.parse().unwrap());
