@@ -64,6 +64,8 @@ that is absent at a path which the branch has used. It models the three rules in
 After the last fixes, 184 of 185 histories of 40 steps agreed, with 650 merges, 84 of them on several bases. The other, seed 208 of `all` with copies, had a refused `undo`: two files at one path had been resolved as one,
 which kept our id, while the oracle follows the content.
 
+The workload `delays` runs other commands between `merge` and `save`. 38 of 40 histories agreed. Seeds 3 and 7 with copies had a conflict where git has none, for a path that two files had used.
+
 `experiments/branch-merges/replay.py` replays each merge whose sides share a path or rename a file, from its one base:
 
 | repository | replayed | git's tree | git's conflicts | other |

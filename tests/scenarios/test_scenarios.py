@@ -86,6 +86,7 @@ FIXED_BUGS = [
     "branches/merge_refuses_imported_branch_of_merge_commit",
     "branches/merge_refuses_imported_lines_with_common_hotfix",
     "branches/resolve_of_directory_drops_unwritten_merge_result",
+    "branches/switch_discards_unsaved_pick",
     "branches/merge_of_imported_lines_ignores_clean_merge_commit",
     "branches/merge_of_imported_lines_restores_undone_topic",
     "branches/merge_of_imported_lines_reverts_saved_change",

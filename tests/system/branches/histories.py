@@ -269,6 +269,57 @@ class History:
         for destination, merged_ids in merges:
             self.save_tree(destination, merged_ids)
 
+    def run_other_command(self, branch: Branch, source: Branch, tree: Tree) -> None:
+        """Run a command beside an unsaved merge with the result `tree`, and update that."""
+        name = self.random.choice(sorted(tree))
+        path, kind = tree[name].path, self.random.choice(["mv", "rm", "other", "other", "other"])
+        if kind == "mv" and (new_path := self.choose_free_path(tree, set())):
+            self.run_command(branch, "mv", path, new_path)
+            tree[name] = replace(tree[name], path=new_path)
+        elif kind == "rm" and len(tree) > 2:
+            self.run_command(branch, "rm", "--force", tree.pop(name).path)
+        else:
+            commands = [
+                ["status"],
+                ["sync"],
+                ["sync", "--change", str(branch.commits[-1].number)],
+                ["switch", source.prefix],
+                ["merge", source.prefix, "--dry-run"],
+                ["resolve", path],
+                ["tag", "create", self.create_name(f"{branch.prefix}-tag")],
+            ]
+            self.run_command(branch, *self.random.choice(commands), statuses="013")
+            self.run_command(branch, "sync")
+        self.check_tree(branch, "other command", 0, tree)
+
+    def run_delayed_merge(self, branch: Branch, source: Branch) -> None:
+        """Run other commands between `merge` and `save`, which must store all of it or nothing."""
+        merged_ids = self.prepare_merge(branch, source)
+        tree, saved_tree = self.read_tree(branch), branch.get_tree()
+        edited = [
+            file.path
+            for name, file in sorted(tree.items())
+            if name in saved_tree
+            and saved_tree[name].path == file.path
+            and saved_tree[name] != file
+        ]
+        if edited and self.random.random() < 0.3:
+            path = self.random.choice(edited)
+            self.run_command(branch, "save", "-m", "part", path, statuses="13")
+            self.run_command(branch, "revert", path)
+            # The reversal of its only file ends a merge.
+            _, report = self.run_command(branch, "save", "-m", "rest", statuses="013")
+            assert not report.get("changes")
+            self.run_command(branch, "merge", "--abort", statuses="01")
+            self.check_tree(branch, "abort", 0, saved_tree)
+            return
+        for _ in range(3 if merged_ids and tree else 0):
+            self.run_other_command(branch, source, tree)
+        self.save_tree(branch, merged_ids, "--trust-parents")
+        clone = Branch(branch.prefix, self.directory / self.create_name("clone"))
+        self.run_command(branch, "clone", branch.prefix, str(clone.root))
+        self.check_tree(clone, "delayed save", 0, tree)
+
     def run_switch(self, branch: Branch) -> None:
         """Exchange the workspaces of two branches, so that later steps run in switched ones."""
         other = self.random.choice(self.branches)
@@ -293,6 +344,8 @@ class History:
             elif step == "branch" or not others:
                 if len(self.branches) < BRANCH_COUNT_MAX:
                     self.run_branch(branch)
+            elif step == "delayed merge":
+                self.run_delayed_merge(branch, self.random.choice(others))
             elif step == "pick":
                 self.run_pick(branch, self.random.choice(others))
             else:

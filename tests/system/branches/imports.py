@@ -3,6 +3,7 @@
 For each prefix, the repository has a commit with its tree and its ancestry, so git knows every merge.
 """
 
+import os
 import random
 import subprocess
 from collections import Counter
@@ -31,6 +32,7 @@ class ImportHistory:
     def __init__(self, client: Client, directory: Path, seed: int) -> None:
         self.client, self.directory, self.random = client, directory, random.Random(seed)
         self.repository, self.name_count = directory / "repository", 0
+        self.time_s = 1_600_000_000
         self.lines: dict[str, Line] = {}
         self.log: list[str] = []
         self.outcomes: Counter[str] = Counter()
@@ -45,8 +47,16 @@ class ImportHistory:
         """Return the output, or `None` after a failure."""
         options = ["-c", "user.name=user", "-c", "user.email=user@example.com"]
         command = ["git", *options, "-c", "merge.directoryRenames=false", *arguments]
+        # Git orders several bases by their times, so those must not depend on the clock.
+        self.time_s += 1
+        dates = dict.fromkeys(("GIT_AUTHOR_DATE", "GIT_COMMITTER_DATE"), f"{self.time_s} +0000")
         result = subprocess.run(
-            command, cwd=self.repository, capture_output=True, text=True, check=is_checked
+            command,
+            cwd=self.repository,
+            env=os.environ | dates,
+            capture_output=True,
+            text=True,
+            check=is_checked,
         )
         return None if result.returncode else result.stdout.strip()
 
@@ -111,7 +121,7 @@ class ImportHistory:
         self.run_git("--work-tree", str(line.workspace.root), "add", "-A", ":!.deltastore")
         tree = self.run_git("write-tree")
         self.run_git("read-tree", "HEAD")
-        parents = [text for id_ in {line.commit, *merged_ids} for text in ("-p", id_)]
+        parents = [text for id_ in (line.commit, *merged_ids) for text in ("-p", id_)]
         line.commit = str(self.run_git("commit-tree", str(tree), *parents, "-m", line.prefix))
 
     def read_tree(self, tree: str) -> dict[str, bytes]:

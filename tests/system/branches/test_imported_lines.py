@@ -7,6 +7,7 @@ import pytest
 from branches.imports import ImportHistory
 from branches.test_random_histories import SEEDS
 from operations import create_user, open_dev, run_cli, send_json
+from shelves.helpers import clone_workspace
 
 GIT_WEIGHTS = {"commit": 12, "git branch": 3, "git merge": 7}
 WEIGHTS = {
@@ -103,3 +104,55 @@ async def test_merge_reads_a_graph_of_several_claims(tmp_path: Path) -> None:
         await history.import_lines(["main", "feature"])
         await history.run_merge(history.lines["main"], history.lines["feature"], is_saved=True)
         assert history.outcomes["clean merges"] == 1
+
+
+async def test_merge_refuses_a_base_that_no_line_has_imported(tmp_path: Path) -> None:
+    async with open_dev() as cluster:
+        history = ImportHistory(cluster.nodes[0].client, tmp_path, 0)
+        history.run_git("branch", "topic")
+        for name in ("topic", "main"):
+            commit_file(history, name)
+        for name in ("feature", "release"):
+            history.run_git("checkout", "-b", name, "main")
+            history.run_git("merge", "topic", "-m", f"Merge into {name}")
+        await history.import_lines(["main", "feature", "release"])
+        await history.run_merge(history.lines["feature"], history.lines["release"], is_saved=True)
+        assert history.outcomes == {"refusals": 1}
+
+
+async def test_merge_refuses_a_branch_of_the_tag_of_a_merged_commit(tmp_path: Path) -> None:
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+        history = await import_two_lines(client, tmp_path)
+        history.run_git("merge", "feature", "-m", "Merge")
+        history.run_git("tag", "v1", "feature")
+        await history.import_lines(["main"])
+        await run_cli(client, "branch", "create", "game/main", "game/v1", "--tag", "game/main/v1")
+        await history.add_line("v1", "game/v1", "v1")
+        await history.run_merge(history.lines["v1"], history.lines["feature"], is_saved=True)
+        assert history.outcomes == {"refusals": 1}
+
+
+async def test_merge_into_a_subdirectory_of_a_line_changes_its_base(tmp_path: Path) -> None:
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+        history = ImportHistory(client, tmp_path, 0)
+        history.run_git("branch", "feature")
+        history.run_git("checkout", "feature")
+        (history.repository / "art").mkdir()
+        (history.repository / "art/common").write_text("1")
+        history.commit_files()
+        history.run_git("checkout", "main")
+        history.run_git("merge", "--no-ff", "feature", "-m", "Merge")
+        await history.import_lines(["main", "feature"])
+        main, feature = (history.lines[name].workspace for name in ("main", "feature"))
+        await feature.save_files({"art/undone": b"2"})
+        await run_cli(client, "branch", "create", "game/feature/art", "game/art")
+        art = await clone_workspace(client, tmp_path / "art", prefix="game/main/art")
+        await art.run_command("merge", "game/art")
+        await art.save_files({})
+        await feature.run_command("rm", "art/common", "art/undone")
+        await feature.save_files({"art/new": b"3"})
+        await main.run_command("sync")
+        await main.run_command("merge", "game/feature")
+        assert main.read_files() == feature.read_files()

@@ -1,5 +1,7 @@
 """`merge` with purged files, and its cost after many crossed merges."""
 
+import pytest
+
 from operations import open_dev, run_cli, send_json
 from purge.test_purge import open_intercepting_proxy
 from shelves.helpers import clone_workspace
@@ -82,3 +84,44 @@ async def test_changes_in_a_tag_are_merged_into_its_branch(tmp_path):
         arguments = ("changes", "game/main", "--unmerged-into", "game/release", "-n", "2")
         changes = (await run_cli(client, *arguments))["changes"]
         assert [change["message"] for change in changes] == ["Missed b", "Missed a"]
+
+
+@pytest.mark.parametrize("command", ["merge", "cherry-pick"])
+async def test_a_refusal_names_the_replacement_of_a_purged_head(tmp_path, command):
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+        leaked = await client.save_file("game/main/config", b"secret")
+        await run_cli(client, "branch", "create", "game/main", "game/dash")
+        main = await clone_workspace(client, tmp_path / "main", prefix="game/main")
+        await main.run_command("rm", "config")
+        change_ids = (await main.save_files({"notes": b"removed"}))["changes"]
+        await run_cli(client, "purge", "game/main/config", "--version", leaked["id"], "--yes")
+        dash = await clone_workspace(client, tmp_path / "d", prefix="game/dash", expected_status=1)
+        arguments = (command, "game/main", *change_ids[: command == "cherry-pick"])
+        message = (await dash.run_command(*arguments, expected_status=1))["message"]
+        remedy = message.split("`")[1].replace("FILE", str(main.root / "notes")).split()
+        await run_cli(client, *remedy[1:])
+        await dash.run_command("sync")
+        await dash.run_command(*arguments, "--on-conflict", "take")
+        await dash.save_files({})
+        assert dash.read_files() == {"notes": b"removed"}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a tag names no deletion")
+async def test_a_file_that_a_tagged_workspace_deleted_twice_stays_deleted(tmp_path):
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+        await client.save_file("game/main/first", b"1")
+        await run_cli(client, "changes", "game")
+        main = await clone_workspace(client, tmp_path / "main", prefix="game/main")
+        for name in ("early", "feature"):
+            await main.save_files({"temporary": name.encode()})
+            await run_cli(client, "branch", "create", "game/main", f"game/{name}")
+            await main.run_command("rm", "temporary")
+            await main.save_files({})
+        await main.run_command("tag", "create", "game/1.0")
+        await run_cli(client, "branch", "create", "game/main", "game/release", "--tag", "game/1.0")
+        release = await clone_workspace(client, tmp_path / "release", prefix="game/release")
+        await release.run_command("merge", "game/feature")
+        if "temporary" in release.read_files():
+            pytest.fail("the deleted file has returned")

@@ -15,6 +15,7 @@ SEEDS = range(*map(int, os.environ.get("DELTASTORE_HISTORY_SEEDS", "0..3").split
 WEIGHTS = {
     "picks": {"edit": 10, "branch": 2, "pick": 6, "undo": 4, "restore": 2},
     "merges": {"edit": 12, "branch": 2, "merge": 8, "cross": 3},
+    "delays": {"edit": 12, "branch": 2, "delayed merge": 9},
     "all": {"edit": 12, "branch": 2, "merge": 6, "cross": 2, "pick": 4, "undo": 4, "switch": 2},
 }
 

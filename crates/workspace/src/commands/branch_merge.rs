@@ -19,7 +19,7 @@ use crate::commands::gate::{Command, admit_command};
 use crate::commands::held_locks::check_unlocked;
 use crate::commands::lost_versions::check_history;
 use crate::commands::merge::{
-    check_affected_files, check_replaced_files, execute_merge, plan_merge,
+    check_affected_files, check_replaced_files, check_unpurged, execute_merge, plan_merge,
 };
 use crate::commands::observe::{load_constraints, observe_files, observe_keys};
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
@@ -89,14 +89,16 @@ async fn has_own_changes(
 }
 
 /// Gives each of `triples` its working file, which must have the value of the saved one.
-fn find_working_files(
+async fn find_working_files(
     workspace: &Workspace,
+    depot: &Depot<'_>,
     constraints: &Constraints,
     triples: Vec<Triple>,
 ) -> Result<Vec<FileSides>> {
     let saved = triples.iter().filter_map(|[_, ours, _]| ours.as_ref());
     let mut working_files = observe_keys(workspace, saved.map(|file| file.get_key()))?.into_iter();
-    let convert_triple = |[mut base, saved, theirs]: Triple| {
+    let mut files = Vec::with_capacity(triples.len());
+    for [mut base, saved, theirs] in triples {
         let ours = saved.as_ref().and_then(|_| working_files.next());
         if let (Some(saved), Some(working)) = (&saved, &ours) {
             check_included(&constraints.included, &working.key, saved.path.as_str())?;
@@ -104,8 +106,10 @@ fn find_working_files(
                 && theirs.as_ref().is_some_and(|theirs| theirs.get_key() == saved.get_key());
             if is_replaced && working.local.is_none() && !working.file.is_tracked() {
                 // `check_obstacles` refuses it, unless no sync can write the saved file.
-                return Ok(FileSides { base: None, ours: None, theirs });
+                files.push(FileSides { base: None, ours: None, theirs });
+                continue;
             } else if working.file.get_base_value() != Some(saved.value) {
+                check_unpurged(depot, working).await?;
                 return Err(create_unsynced_error(saved.path.as_str(), &[]));
             } else if working.has_unsaved_work() {
                 return Err(working.create_unsaved_error());
@@ -128,9 +132,9 @@ fn find_working_files(
             // Only the versions of one file are merged by lines.
             base.iter_mut().for_each(|base| base.source.file_id = theirs.source.file_id);
         }
-        Ok(FileSides { base, ours, theirs })
-    };
-    triples.into_iter().map(convert_triple).collect()
+        files.push(FileSides { base, ours, theirs });
+    }
+    Ok(files)
 }
 
 /// Fails if the workspace still has a file that `destination` lacks, where a file of `plan` arrives. A
@@ -235,7 +239,7 @@ pub async fn merge_branch(
         return Ok(MergeReport { summary, is_up_to_date: true, edit: EditReport::default() });
     }
 
-    let files = find_working_files(workspace, &constraints, files)?;
+    let files = find_working_files(workspace, depot, &constraints, files).await?;
     let options = MergeOptions { policy, ..MergeOptions::default() };
     let mut planned = plan_merge(workspace, depot, &constraints, files, options).await?;
     check_affected_files(&constraints, &planned.affected)?;

@@ -5,14 +5,14 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use deltastore_client::{Result, ignore_error};
+use deltastore_client::{Error, Result, Version, ignore_error};
 use deltastore_model::{ErrorCode, fold_path};
 
 use crate::commands::executor::execute_edit;
 use crate::commands::observe::{observe_files, observe_keys};
 use crate::commands::restore::spellings::list_added_spellings;
 use crate::commands::transfer::respell_paths;
-use crate::paths::list_directories;
+use crate::paths::{list_directories, quote_argument};
 use crate::plan::constraints::{Constraints, check_included, check_unpinned};
 use crate::plan::merge::sides::{FileSides, SavedFile};
 use crate::plan::merge::{MergeOptions, MergePlan, WorkingMerge};
@@ -109,6 +109,19 @@ pub async fn execute_merge(
     respelled_paths.extend(list_added_spellings(&workspace.state, &added_paths)?);
     respell_paths(workspace, depot, respelled_paths, &mut report).await;
     Ok(report)
+}
+
+/// Fails if a head of `working` is purged, so that no sync can bring the file up to date.
+pub async fn check_unpurged(depot: &Depot<'_>, working: &WorkingFile) -> Result<()> {
+    let heads = depot.cluster.get_heads(&depot.prefix.get_key_path(&working.key)?).await;
+    match ignore_error(heads, ErrorCode::NotFound)?.iter().flatten().find(|head| head.purged) {
+        None => Ok(()),
+        Some(Version { id, path, .. }) => Err(Error::Workspace(format!(
+            "the head of path={path:?} is purged; replace it with `deltastore put FILE {} --parent \
+             {id}`, and run `deltastore sync` first",
+            quote_argument(path.as_str())
+        ))),
+    }
 }
 
 /// Refuses a file that is unsaved, open, pinned or not included.

@@ -14,7 +14,7 @@ use deltastore_model::{
 
 use crate::commands::gate::{Command, admit_command};
 use crate::commands::lost_versions::check_history;
-use crate::commands::merge::{MergeOutcome, merge_into_workspace};
+use crate::commands::merge::{MergeOutcome, check_unpurged, merge_into_workspace};
 use crate::commands::observe::{load_constraints, observe_keys};
 use crate::commands::pick::identity::{find_moved_files, is_other_file};
 use crate::commands::pick::matching::{
@@ -223,7 +223,7 @@ pub async fn pick_change(
 async fn check_synced(
     depot: &Depot<'_>,
     start_id: Option<VersionId>,
-    WorkingFile { key, file, .. }: &WorkingFile,
+    working @ WorkingFile { key, file, .. }: &WorkingFile,
 ) -> Result<()> {
     let heads = depot.fetch_heads(key).await?;
     if let Some(start_id) = start_id.filter(|_| is_conflict(&heads)) {
@@ -239,6 +239,7 @@ async fn check_synced(
     {
         return Ok(());
     }
+    check_unpurged(depot, working).await?;
     Err(create_unsynced_error(&file.path, &heads))
 }
 

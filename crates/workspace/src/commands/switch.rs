@@ -169,11 +169,13 @@ fn plan_writes(
         // Only the scan finds a change of case by another program.
         let scanned = unsaved.get(&working.key).map_or(&working.file, |scanned| &scanned.file);
         let is_renamed = scanned.source.is_some() && file.is_some_and(|f| f.path != scanned.path);
+        // An ignored file may have the new value, and so may any that an interrupted switch has written.
+        let is_kept = (is_resumed || !unsaved.contains_key(&working.key))
+            && working.get_value() == value
+            && value.is_some()
+            && !is_renamed;
         // No other command can run after an interruption, so an edited file is moved away instead.
-        if is_unsaved
-            && !(is_resumed && working.local.is_none())
-            && (working.get_value() != value || value.is_none() || is_renamed)
-        {
+        if is_unsaved && !is_kept && !(is_resumed && working.local.is_none()) {
             let remedy = if is_resumed {
                 "move it out of the workspace"
             } else {
@@ -225,8 +227,7 @@ fn start_listing(
     deltastore_system::join_task(tokio::spawn(listing))
 }
 
-/// Makes the workspace track `prefix`, at its heads. It refuses unsaved work, unless that equals the
-/// new branch's file.
+/// Makes the workspace track `prefix`, at its heads. It refuses unsaved work.
 pub async fn switch_branch(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
