@@ -15,12 +15,12 @@ The tree of a commit is that of a line at the commit's number, with each file th
 
 The client loads commits only if the graph has two directories that no branch has created, so other merges cost what they did. It refuses if
 
-- a line has an imported change that its record lacks, which it finds by reading the changes after the last recorded one;
+- a line has an imported change that its record lacks, after the last recorded one;
 - no line has imported the base;
 - a tag has only a part of the commits up to its number;
 - the token may not read a line or its main line.
 
-**Cost.** An import with branches stores about one claim for each 120 commits, and at least one in each run with a new commit. A merge of imported lines reads those, lists the changes of each line, and sends one request for each save since the last import. It compares whole trees, as for a branch of copies.
+**Cost.** An import with branches stores about one claim for each 120 commits, and at least one in each run with a new commit. A merge of imported lines reads those, lists the changes of each line, and sends one request for each change that the record lacks. It compares whole trees, as for a branch of copies.
 
 **Inexact.** A commit without a version counts from the last change of its ancestors. If that is a `git merge -s ours` of a topic from before the branch point, a branch that had merged this line just before also counts as having rejected the topic.
 

@@ -87,6 +87,11 @@ FIXED_BUGS = [
     "branches/merge_refuses_imported_lines_with_common_hotfix",
     "branches/resolve_of_directory_drops_unwritten_merge_result",
     "branches/switch_discards_unsaved_pick",
+    "branches/merge_of_imported_lines_edits_another_file",
+    "branches/merge_of_imported_lines_misses_rename_of_binary",
+    "branches/merge_restores_file_deleted_in_imported_submodule",
+    "branches/merged_imported_line_blocks_later_merges",
+    "branches/merged_imported_line_blocks_later_merges --tag",
     "branches/merge_of_imported_lines_ignores_clean_merge_commit",
     "branches/merge_of_imported_lines_restores_undone_topic",
     "branches/merge_of_imported_lines_reverts_saved_change",
@@ -131,6 +136,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
+    "branches/damaged_restore_blocks_merge_of_imported_lines",
     "operator/damaged_restore_disconnects_copied_branch",
     "branches/stale_edit_passes_after_rename_with_conflict",
     "site_with_forked_layout_misses_restore --lost-voter",

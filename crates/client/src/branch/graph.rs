@@ -114,6 +114,28 @@ impl Graph {
         trees.map(|t| BranchPoint { directory: t.directory.clone(), number: t.number }).collect()
     }
 
+    /// Returns the folded directory from which `directory` descends by branches alone.
+    pub fn find_origin(&self, directory: &str) -> String {
+        let find_source = |key: &String| Some(self.nodes[self.find_branch(key)?.1].key.clone());
+        let keys = std::iter::successors(Some(fold_path(directory)), find_source);
+        keys.take(self.chains.len() + 1).last().unwrap_or_default()
+    }
+
+    /// Returns whether `sides` have one base, and one of them is a branch that has all trees of origins
+    /// through that base. No imported commit can then be another base.
+    pub fn has_final_base(&self, sides: [&[NodeIndex]; 2]) -> bool {
+        let origins = HashSet::<_>::from_iter(
+            self.list_origins().into_iter().map(|o| fold_path(&o.directory)),
+        );
+        let is_origin = |index: &NodeIndex| origins.contains(&self.nodes[*index].key);
+        let ancestors = sides.map(|side| self.collect_ancestors(side));
+        self.compare_sides(sides, &[]).bases.len() == 1
+            && (0..2).any(|side| {
+                let own_nodes = ancestors[side].difference(&ancestors[1 - side]);
+                !own_nodes.chain(sides[side]).any(is_origin)
+            })
+    }
+
     /// Adds the commits of `lines`, and makes each a parent of the first tree of a line that has it.
     /// Returns false if some ancestry is unknown: a parent is not recorded, or a tag has a part of a line.
     pub fn add_commits(&mut self, lines: &[ImportedLine]) -> bool {

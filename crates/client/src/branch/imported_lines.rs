@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::RangeInclusive;
 
-use deltastore_model::api::{ChangeFilesQuery, ChangeFilesReply};
+use deltastore_model::api::{ChangeFilesQuery, ChangeFilesReply, TreeVersion};
 use deltastore_model::{
     ChangeId, FileRevision, GIT_COMMIT_ATTRIBUTE, GIT_PREFIX_ATTRIBUTE, Snapshot, fold_path,
     hash_import_prefix,
@@ -27,6 +27,8 @@ pub struct ImportedLine {
     numbers: HashMap<ChangeId, u64>,
     /// For each commit of `graph`, the first number that has its changes and those of its ancestors.
     pub positions: Vec<Option<u64>>,
+    /// The folded paths, within the directory, of the prefixes of other imports.
+    pub nested_imports: BTreeSet<String>,
 }
 
 impl ImportedLine {
@@ -93,18 +95,40 @@ impl Client {
         let query = ChangesQuery { prefix: prefix.into(), before, ..Default::default() };
         let numbers = self.find_changes(query).await?.iter().map(|c| (c.id, c.number)).collect();
         let (prefix, subdirectory) = (prefix.into(), subdirectory.into());
-        let mut line = ImportedLine { prefix, subdirectory, graph, numbers, positions: Vec::new() };
+        let mut line = ImportedLine {
+            prefix,
+            subdirectory,
+            graph,
+            numbers,
+            positions: Vec::new(),
+            nested_imports: BTreeSet::new(),
+        };
         for index in 0..line.graph.commits.len() {
             line.positions.push(line.compute_position(&line.graph.commits[index]));
         }
         Ok(line)
     }
 
-    /// Fails if an import has saved a change of `line` up to `last_number` without recording its commit.
-    async fn check_recorded_commits(&self, line: &ImportedLine, last_number: u64) -> Result<()> {
+    /// Reads the changes of `line` up to `last_number` that its graph lacks, and returns its `nested_imports`.
+    /// Fails if an import has saved one after the last recorded commit.
+    async fn scan_other_changes(
+        &self,
+        line: &ImportedLine,
+        last_number: u64,
+    ) -> Result<BTreeSet<String>> {
         let (prefix, prefix_hash) = (&line.prefix, &hash_import_prefix(&line.prefix));
         let start = line.positions.iter().flatten().max().map_or(1, |position| position + 1);
-        let numbers = line.numbers.values().filter(|number| (start..=last_number).contains(number));
+        let indexes = (0..line.positions.len()).filter(|index| line.positions[*index].is_some());
+        let recorded = HashSet::<_>::from_iter(indexes.flat_map(|index| line.list_numbers(index)));
+        let numbers = line.numbers.values().filter(|n| **n <= last_number && !recorded.contains(n));
+        let key = &fold_path(&line.format_directory());
+        let find_nested_import = |version: &TreeVersion| {
+            let (path, hash) =
+                (version.path.get_folded(), version.attributes.get(GIT_PREFIX_ATTRIBUTE)?);
+            let relative_path = path.strip_prefix(key)?;
+            let mut names = relative_path.match_indices('/').map(|(end, _)| &relative_path[..=end]);
+            names.find(|name| hash_import_prefix(&[key, *name].concat()) == *hash).map(String::from)
+        };
         let check_change = async |number: &u64| {
             let query = ChangeFilesQuery { prefix: prefix.clone(), limit: Some(1), cursor: None };
             let ChangeFilesReply { versions, .. } =
@@ -115,9 +139,9 @@ impl Client {
             let unrecorded_id = (versions.first().map(|version| &version.attributes))
                 .filter(|attributes| attributes.get(GIT_PREFIX_ATTRIBUTE) == Some(prefix_hash))
                 .and_then(|attributes| attributes.get(GIT_COMMIT_ATTRIBUTE))
-                .filter(|id| !is_recorded(id));
+                .filter(|id| *number >= start && !is_recorded(id));
             match unrecorded_id {
-                None => Ok(()),
+                None => Ok(Vec::from_iter(versions.first().and_then(find_nested_import))),
                 Some(id) => Err(Error::NeedsDecision(format!(
                     "no import has recorded the parents of commit={id} in prefix={prefix:?}; wait for \
                      the running `deltastore import git`, or repeat it"
@@ -125,7 +149,7 @@ impl Client {
             }
         };
         let checks = stream::iter(BTreeSet::from_iter(numbers)).map(check_change);
-        checks.buffered(CONCURRENT_REQUEST_COUNT).try_collect().await
+        Ok(checks.buffered(CONCURRENT_REQUEST_COUNT).try_concat().await?.into_iter().collect())
     }
 
     /// Returns the line of the innermost import with a commit graph that contains the directory of `point`.
@@ -137,8 +161,8 @@ impl Client {
             let (prefix, subdirectory) = directory.split_at(index + 1);
             let graph = self.fetch_commit_graph(prefix).await?;
             if !graph.commits.is_empty() {
-                let line = self.load_line(prefix, subdirectory, graph).await?;
-                self.check_recorded_commits(&line, *number).await?;
+                let mut line = self.load_line(prefix, subdirectory, graph).await?;
+                line.nested_imports = self.scan_other_changes(&line, *number).await?;
                 return Ok(Some(line));
             }
         }

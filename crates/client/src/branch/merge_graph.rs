@@ -135,6 +135,12 @@ impl MergeGraph {
         self.find_imported_line(&fold_path(directory)).is_some_and(|l| l.subdirectory.is_empty())
     }
 
+    /// Returns whether `directories` descend from different imported lines. Each import has chosen its own
+    /// renames, so one file id can then name different files.
+    pub fn has_unrelated_ids<'a>(&self, directories: impl Iterator<Item = &'a str>) -> bool {
+        BTreeSet::from_iter(directories.map(|name| self.graph.find_origin(name))).len() > 1
+    }
+
     /// Returns whether a branch was stored as copies, and so has other file ids than its source.
     pub fn has_copies(&self) -> bool {
         self.has_copies
@@ -257,9 +263,13 @@ impl Client {
 
     /// Returns the imported lines among the origins of `graph`, and their main lines. The branches of a
     /// single origin need none.
-    async fn load_imported_lines(&self, graph: &Graph) -> Result<Vec<ImportedLine>> {
-        let origins = graph.list_origins();
-        if origins.len() < 2 {
+    async fn load_imported_lines(
+        &self,
+        graph: &Graph,
+        points: [&BranchPoint; 2],
+    ) -> Result<Vec<ImportedLine>> {
+        let (origins, [left, right]) = (graph.list_origins(), points.map(|p| graph.find_side(p)));
+        if origins.len() < 2 || graph.has_final_base([&left, &right]) {
             return Ok(Vec::new());
         }
         let hidden_edge = graph.list_all_edges().find(|edge| {
@@ -302,19 +312,23 @@ impl Client {
             let ancestry = self.fetch_ancestry(&points).await?;
             let (mut graph, subdirectories) = ancestry.build_graph(&points);
             if let [left, right] = &points[..] {
-                let lines = Box::pin(self.load_imported_lines(&graph)).await;
+                let lines = Box::pin(self.load_imported_lines(&graph, [left, right])).await;
                 let lines = ignore_error(lines, ErrorCode::Forbidden)?;
                 merged.has_hidden_parts |= lines.is_none();
                 if let Some(lines) = lines.filter(|lines| !lines.is_empty()) {
                     merged.has_unknown_commits |= !graph.add_commits(&lines);
                     Box::pin(self.load_base_commits(&mut graph, &lines, [left, right])).await?;
-                    merged.has_copies = true;
+                    // An import into a directory of several lines, as of a submodule, has its own base.
+                    let nested = Vec::from_iter(lines.iter().flat_map(|line| &line.nested_imports));
+                    let shared = (nested.iter())
+                        .filter(|name| nested.iter().filter(|other| other == name).count() > 1);
+                    pending.extend(shared.map(|name| key.clone() + name));
                     if key.is_empty() {
                         merged.imported_lines = lines;
                     }
                 }
             }
-            merged.has_copies |= ancestry.has_copies;
+            merged.has_copies |= ancestry.has_copies || graph.list_origins().len() > 1;
             merged.has_hidden_parts |= subdirectories.contains(&None);
             pending
                 .extend(subdirectories.iter().flatten().map(|name| key.clone() + &fold_path(name)));

@@ -1,7 +1,7 @@
 //! Finding each file in the three trees of a merge of branches.
 //!
 //! File ids decide nearly always. The later rules are for copied branches, for a file that both sides
-//! have added, and for histories without origins.
+//! have added, and for histories without origins. Between imported lines, paths decide first, as in git.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -76,6 +76,10 @@ impl<'a> Pairs<'a> {
         self.partners.extend(pairs);
     }
 
+    fn pair_by_path(&mut self) {
+        self.add_pairs(self.find_pairs(|file| Some(file.get_key())));
+    }
+
     /// An id that has several paths in a tree keeps those that both have.
     fn pair_by_id(&mut self, find_id: impl Fn(&SavedFile) -> Option<FileId>) {
         self.add_pairs(self.find_pairs(|file| Some((find_id(file)?, file.get_key()))));
@@ -119,8 +123,13 @@ impl<'a> Pairs<'a> {
     }
 
     /// Pairs the files that `side`, the second tree, has renamed under an id of its own. A deletion has
-    /// the id of the file that it ends.
-    async fn pair_renames(&mut self, depot: &Depot<'_>, side: &PartialTree<'_>) -> Result<()> {
+    /// the id of the file that it ends. Only `accepts_binary` pairs an edited file that is no text.
+    async fn pair_renames(
+        &mut self,
+        depot: &Depot<'_>,
+        side: &PartialTree<'_>,
+        accepts_binary: bool,
+    ) -> Result<()> {
         let Some(tree) = side.tree.filter(|_| !self.is_complete()) else { return Ok(()) };
         let prefix = Prefix::parse(&tree.prefix)?;
         let (indexes, paths): (Vec<_>, Vec<_>) = (self.list_unpaired(0))
@@ -134,7 +143,7 @@ impl<'a> Pairs<'a> {
         let confirm_pair = async |(index, partner): (usize, usize)| {
             // That file may have only reused the path.
             let is_similar = compare_texts(depot, [&self.files[0][index], &self.files[1][partner]]);
-            Ok((is_similar.await? == Some(true)).then_some((index, partner)))
+            Ok(is_similar.await?.unwrap_or(accepts_binary).then_some((index, partner)))
         };
         let pairs = map_concurrently(pair_unique(deleted, added), confirm_pair).await?;
         self.add_pairs(pairs.into_iter().flatten().collect());
@@ -148,11 +157,16 @@ pub async fn match_trees(
     depot: &Depot<'_>,
     roots: &FileRoots<'_>,
     trees: [PartialTree<'_>; 3],
+    has_unrelated_ids: bool,
 ) -> Result<Vec<Triple>> {
     let [base, ours, theirs] = trees.each_ref().map(|tree| &tree.files[..]);
     let mut sides = [ours, theirs]
         .map(|side| Pairs::new([base, side], [base, side].map(|all| (0..all.len()).collect())));
-    for side in &mut sides {
+    for (side, tree) in sides.iter_mut().zip(&trees[1..]) {
+        if has_unrelated_ids {
+            side.pair_by_path();
+            side.pair_renames(depot, tree, true).await?;
+        }
         side.pair_by_identity(roots).await?;
     }
     let edits = [
@@ -161,11 +175,14 @@ pub async fn match_trees(
     ];
     for ((side, edits), tree) in sides.iter_mut().zip(edits).zip(&trees[1..]) {
         side.add_pairs(edits);
-        side.pair_renames(depot, tree).await?;
+        side.pair_renames(depot, tree, false).await?;
     }
     let mut additions = Pairs::new([ours, theirs], sides.each_ref().map(|s| s.unpaired[1].clone()));
+    if has_unrelated_ids {
+        additions.pair_by_path();
+    }
     additions.pair_by_identity(roots).await?;
-    additions.add_pairs(additions.find_pairs(|file| Some(file.get_key())));
+    additions.pair_by_path();
 
     let common = (0..base.len()).map(|index| {
         [Some(&base[index]), sides[0].find_partner(index), sides[1].find_partner(index)]

@@ -39,6 +39,8 @@ type Files = BTreeMap<String, (Option<SavedFile>, bool)>;
 struct LoadedTrees<'a> {
     depot: &'a Depot<'a>,
     roots: FileRoots<'a>,
+    /// See `MergeGraph::has_unrelated_ids`.
+    has_unrelated_ids: bool,
     source_files: Files,
     differences: BTreeMap<TreeKey<'a>, (Tree, Files)>,
 }
@@ -166,8 +168,10 @@ impl<'a> LoadedTrees<'a> {
                         .iter()
                         .filter(|part| last_uses[part] == index)
                         .for_each(|part| _ = results.remove(part));
-                    let (tree, triples) =
-                        (parts[1].tree, match_trees(self.depot, &self.roots, parts).await?);
+                    let (tree, triples) = (
+                        parts[1].tree,
+                        match_trees(self.depot, &self.roots, parts, self.has_unrelated_ids).await?,
+                    );
                     let files = map_concurrently(triples, async |triple| {
                         self.merge_base_file(triple).await
                     });
@@ -239,7 +243,7 @@ async fn load_trees<'a>(
     depot: &'a Depot<'a>,
     source: &'a Snapshot,
     mut keys: BTreeSet<TreeKey<'a>>,
-    compares_ids: bool,
+    [compares_ids, has_unrelated_ids]: [bool; 2],
 ) -> Result<LoadedTrees<'a>> {
     keys.insert((source, ""));
     let get_group = |(tree, subdirectory): TreeKey<'a>| (fold_path(&tree.directory), subdirectory);
@@ -264,8 +268,13 @@ async fn load_trees<'a>(
     };
     let compared = map_concurrently(0..keys.len(), compare_tree).await?;
     let (roots, source_prefix) = (FileRoots::new(depot.cluster), Prefix::parse(&source.directory)?);
-    let mut trees =
-        LoadedTrees { depot, roots, source_files: Files::new(), differences: [].into() };
+    let mut trees = LoadedTrees {
+        depot,
+        roots,
+        has_unrelated_ids,
+        source_files: Files::new(),
+        differences: [].into(),
+    };
     for (index, (differences, tree)) in compared.into_iter().zip(opened).enumerate() {
         let next = find_next(index).filter(|_| index != source_index);
         let mut files =
@@ -303,7 +312,9 @@ pub async fn load_differences(
             _ => None,
         }));
     }
-    let trees = load_trees(depot, source, keys, !graph.has_copies()).await?;
+    let whole_trees = keys.iter().filter(|key| key.1.is_empty()).map(|key| key.0).chain([source]);
+    let has_unrelated_ids = graph.has_unrelated_ids(whole_trees.map(|tree| &*tree.directory));
+    let trees = load_trees(depot, source, keys, [!graph.has_copies(), has_unrelated_ids]).await?;
     let [ours, theirs] = [destination, source].map(|side| trees.get_tree((side, "")));
     let mut base = PartialTree { files: Vec::new(), tree: None };
     let mut replaced = Vec::new();
@@ -313,7 +324,8 @@ pub async fn load_differences(
         let outer_files = replace_subdirectory(&mut base.files, subdirectory, files, sides);
         replaced.push((subdirectory, outer_files));
     }
-    let mut files = match_trees(depot, &trees.roots, [base, ours, theirs]).await?;
+    let mut files =
+        match_trees(depot, &trees.roots, [base, ours, theirs], has_unrelated_ids).await?;
     add_outer_bases(&trees.roots, &replaced, &mut files).await?;
     join_moved_files(&trees.roots, &Vec::from_iter(plan.keys()), &mut files).await?;
     let get_entry = |file: &Option<SavedFile>| file.as_ref().map(SavedFile::to_entry);
