@@ -62,6 +62,11 @@ pub struct Settings {
     /// The uploads that pay for one hedged request that loses. Only tests change it.
     #[serde(skip)]
     pub hedge_cost: u64,
+    /// Without the check, a save whose predecessor only a silent site may have is stored, and stops the
+    /// positions of its depot. Only tests that need such a change turn it off; see
+    /// `journal/bugs/depot-log/blocked-change-stops-positions.md`.
+    #[serde(skip_serializing_if = "Clone::clone")]
+    pub checks_predecessors: bool,
 }
 
 impl Settings {
@@ -127,6 +132,7 @@ impl Default for Settings {
             overlapped_change_count: 100_000,
             staged_entry_count_min: 4096,
             hedge_cost: 32,
+            checks_predecessors: true,
         }
     }
 }

@@ -228,7 +228,7 @@ fn save_many_changes(user: &User) -> String {
 
 #[test]
 fn a_save_names_the_latest_change_of_a_directory_that_was_synced_after_many() {
-    let cluster = DevCluster::start(3, 1);
+    let cluster = start_unchecked_cluster();
     let [ann, bob] = [(); 2].map(|()| User::create_clone(&cluster, "a"));
     save_many_changes(&ann);
     wait_for_numbers(&bob);
@@ -256,7 +256,7 @@ fn a_save_names_the_latest_change_of_a_directory_that_was_synced_after_many() {
 
 #[test]
 fn a_numbered_tree_omits_an_unnumbered_change_that_preceded_many_others() {
-    let cluster = DevCluster::start(3, 1);
+    let cluster = start_unchecked_cluster();
     let ann = User::create_clone(&cluster, "a");
     ann.save_file("first", "1", 0);
     wait_for_numbers(&ann);
@@ -288,6 +288,11 @@ fn start_poll_dropping_proxy(cluster: &DevCluster) -> Proxy {
     })
 }
 
+/// Returns a cluster that accepts `save_unnumbered_change`.
+fn start_unchecked_cluster() -> DevCluster {
+    DevCluster::start_with_arguments(3, 1, &["--set", "checks_predecessors=false"])
+}
+
 /// Saves `game/unnumbered` at site a. Its number waits for a predecessor that only a stopped site
 /// might have.
 fn save_unnumbered_change(cluster: &DevCluster) {
@@ -306,7 +311,7 @@ fn save_unnumbered_change(cluster: &DevCluster) {
 
 /// Saves after a clone that takes 72 changes for unnumbered, of which an early one is.
 fn check_order_after_many_changes(can_read_numbers: bool) {
-    let mut cluster = DevCluster::start(3, 1);
+    let mut cluster = start_unchecked_cluster();
     let ann = User::create_clone(&cluster, "a");
     ann.save_file("first", "1", 0);
     wait_for_numbers(&ann);

@@ -167,6 +167,7 @@ define_components! {
         coordinator: SaveCoordinator = [executor, rpc, store, version_cache, replicator,
             catalog_reader, depot_log, purged, holder, payloads, push_sender],
             UploadHedgeBudget::new(settings.hedge_cost), settings.get_inline_bytes_max(),
+            settings.checks_predecessors,
             blake3::derive_key("deltastore change id 1", &options.secret);
         membership: Membership = [executor, rpc, catalog, store, consensus, audit];
         inspector: Inspector = [executor, rpc, store, catalog_reader];

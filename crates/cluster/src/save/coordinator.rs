@@ -51,6 +51,7 @@ pub(crate) struct SaveCoordinator {
     pub(super) push_sender: Arc<PushSender>,
     pub(super) hedge_budget: UploadHedgeBudget,
     pub(super) inline_bytes_max: usize,
+    pub(super) checks_predecessors: bool,
     /// Derived from the cluster's current secret, and so the same on all nodes.
     pub(super) id_secret: [u8; 32],
     #[new(default)]

@@ -230,7 +230,7 @@ impl SaveCoordinator {
         };
         let check_predecessors = self.catalog_reader.check_predecessors(
             partition,
-            &directives.predecessors,
+            if self.checks_predecessors { &directives.predecessors } else { &[] },
             compute_deadline(start_time, 0),
         );
         let ((), held_contents, violated_check, ()) =
