@@ -110,6 +110,14 @@ def check_overwrite(file: OpenFile) -> Steps:
         )
 
 
+def adopt_saved_version(file: OpenFile) -> Steps:
+    """Follow a `deltastore save` of the working file as this scene has written it."""
+    status = (yield ["status", "--", file.path]).get_report()
+    if status["files"] == [] and file.stamp is not None and not file.has_other_writer():
+        file.loaded_id = next(iter(status.get("versions", {}).values()), file.loaded_id)
+        file.write_record()
+
+
 def check_origin(file: OpenFile) -> None:
     """Fail if the scene may precede the working file, and no version is known to conflict from."""
     may_be_older = file.has_other_writer() or (file.has_unwritten_edits and file.stamp is None)
@@ -131,6 +139,7 @@ def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bo
     if includes_used:
         used_files.check_paintings()
     yield from check_overwrite(file)
+    yield from adopt_saved_version(file)
     if file.get_base_id() and not file.status.get("open"):
         yield from mark_file(file)
     check_origin(file)
@@ -142,13 +151,16 @@ def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bo
             if change["kind"] != "deleted" and any(used.fullmatch(path) for used in patterns):
                 paths.append(change["path"])
     options = [f"--message={message}", *(["--keep-open"] if keeps_lock else [])]
-    if file.loaded_id:
-        options += [f"--loaded={file.path}={file.loaded_id}"]
+    # Another session may have written a library from an older version.
+    files = {path.casefold(): open_file.read_written_file(file.root, path) for path in paths[1:]}
+    files[file.path.casefold()] = file
+    options += [f"--loaded={f.path}={f.loaded_id}" for f in files.values() if f.loaded_id]
     result = yield ["save", "--save-stale", *options, "--", *paths]
     for saved in result.document.get("files", []):
-        if saved["path"].casefold() == file.path.casefold():
-            file.loaded_id = saved["id"]
-            file.write_record()
+        written = files.get(saved["path"].casefold())
+        if written and (written is file or written.loaded_id):
+            written.loaded_id = saved["id"]
+            written.write_record()
     if not result.get_report()["changes"]:
         result.check_success()
     count = len(result.document["files"])

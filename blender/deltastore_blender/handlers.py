@@ -16,6 +16,8 @@ from .preferences import get_preferences
 STAMP_PROPERTY = "deltastore_stamp"
 
 load_start_ns = 0
+# By location, the versions that the scene derives from in the files that Save As has left.
+former_loaded_ids: dict[Path, str | None] = {}
 # The open file's name and stamp, and whether the scene had edits, before Blender's latest save.
 state_before_save: tuple[str, FileStamp | None, bool] = ("", None, False)
 
@@ -63,6 +65,7 @@ def follow_loaded_file(*_: Any) -> None:
     file = open_file.locate_file(bpy.data.filepath)
     if open_file.old_version and open_file.old_version[0] == Path(bpy.data.filepath):
         file = None
+    former_loaded_ids.clear()
     switch_file(file)
     if file:
         file.stamp, file.has_unwritten_edits = read_loaded_stamp(file), bool(list_scene_stamps())
@@ -102,7 +105,13 @@ def follow_written_file(*_: Any) -> None:
         return
     if file and current and file.get_location() == current.get_location():
         file = current
+        # Another session may have saved it as a library.
+        file.loaded_id = file.read_recorded_id() or file.loaded_id
     else:
+        if current:
+            former_loaded_ids[current.get_location()] = current.loaded_id
+        if file:
+            file.loaded_id = former_loaded_ids.get(file.get_location())
         switch_file(file)
     if file:
         file.stamp, file.has_unwritten_edits = file.read_stamp(), False

@@ -136,3 +136,10 @@ def locate_file(filepath: str) -> OpenFile | None:
     roots = (parent for parent in location.parents if (parent / ".deltastore").is_dir())
     root = next(roots, None) if filepath else None
     return OpenFile(root, location.relative_to(root).as_posix()) if root else None
+
+
+def read_written_file(root: Path, path: str) -> OpenFile:
+    """Return the working file `path`, with the version that a session has recorded for it, if any."""
+    file = OpenFile(root, path, stamp=read_stamp(root / path))
+    file.loaded_id = file.read_recorded_id()
+    return file

@@ -2,10 +2,12 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 import traceback
 from pathlib import Path
+from unittest import mock
 
 import bpy
 
@@ -353,6 +355,99 @@ def save_textures():
     unsaved_paths = [file["path"] for file in run_cli("ann", "status")["files"]]
     assert unsaved_paths == ["fire3_0001.png", "notes.txt"]
     assert len(run_cli("ann", "log", "wall.png")["versions"]) == 2
+
+
+def sync_below_edited_scene():
+    """Bring a colleague's version, and return the id of the version that the scene is from."""
+    operators.unlock()
+    yield
+    loaded_id = list_heads()[0]["id"]
+    save_as_colleague(1)
+    run_cli("ann", "sync")
+    set_height(-1)
+    SCENE.chmod(0o644)
+    return loaded_id
+
+
+def save_stale_library():
+    loaded_id = yield from sync_below_edited_scene()
+    bpy.ops.wm.save_mainfile()
+    yield
+    bpy.ops.wm.read_homefile(use_empty=True, load_ui=False)
+    with bpy.data.libraries.load(str(SCENE), link=True) as (_, linked):
+        linked.objects = ["Cube"]
+    bpy.context.scene.collection.objects.link(linked.objects[0])
+    bpy.ops.wm.save_as_mainfile(filepath=str(ROOT / "ann/level.blend"))
+    yield
+    yield from save_from_version(loaded_id)
+
+
+def save_from_version(loaded_id):
+    """The bytes may also show the stale edit, so the command must name the version."""
+    with mock.patch("subprocess.run", wraps=subprocess.run) as run:
+        operators.save(message="Lower the cube", keeps_lock=False)
+        yield
+    assert any(f"--loaded={NAME}={loaded_id}" in call.args[0] for call in run.call_args_list)
+    assert [head["parents"] for head in list_heads()] == [[loaded_id]] * 2, get_file()
+
+
+def save_as_backup_and_back():
+    loaded_id = yield from sync_below_edited_scene()
+    for path in (ROOT / "backup.blend", SCENE):
+        bpy.ops.wm.save_as_mainfile(filepath=str(path))
+        yield
+    yield from save_from_version(loaded_id)
+
+
+def save_after_terminal():
+    set_height(1)
+    bpy.ops.wm.save_mainfile()
+    yield
+    saved_id = run_cli("ann", "save", "-m", "Raise the cube", "--", NAME)["files"][0]["id"]
+    set_height(2)
+    operators.save(message="Raise it further", keeps_lock=False)
+    yield
+    assert [head["parents"] for head in list_heads()] == [[saved_id]], get_file()
+
+
+def save_library_twice():
+    """Another window links the scene, and saves it after each write of this one."""
+    level = addon.open_file.OpenFile(ROOT / "ann", "notes.txt")
+    for height in (1, 2):
+        set_height(height)
+        bpy.ops.wm.save_mainfile()
+        yield
+        with (
+            mock.patch.object(addon.actions, "write_scene"),
+            mock.patch.object(addon.actions.used_files, "compile_used_paths") as compile_paths,
+        ):
+            compile_paths.return_value = [re.compile(re.escape(NAME))]
+            addon.jobs.start_job(
+                level, "Saving", addon.actions.save_scene(level, "Link", True, True)
+            )
+            yield
+        assert len(run_cli("ann", "log", "--", NAME)["versions"]) == 1 + height, level
+        assert len(list_heads()) == 1, level
+    operators.unlock()
+    run_cli("ann", "edit", "--close", "notes.txt")
+    yield
+
+
+def quit_after_save():
+    open_scene()
+    yield
+    set_height(1)
+    operators.save(message="Raise the cube")
+    yield
+
+
+def save_recovered_session():
+    bpy.ops.wm.recover_last_session()
+    yield
+    set_height(2)
+    operators.save(message="Raise it further", keeps_lock=False)
+    yield
+    assert len(list_heads()) == 1, get_file()
 
 
 def keep_restored_work():
