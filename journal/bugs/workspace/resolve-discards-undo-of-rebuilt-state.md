@@ -6,3 +6,5 @@
 - **Fix.** `resolve` refuses a text merge if one side has a copy of the merge base whose parent is that base, and names `--take` and `--force`. Nothing shows which later versions the user undid, so saving it on the head could drop an unseen edit.
 - **Exception.** A lost version that was saved again after a restore has the same shape, and its own rule. The first fix refused its merge too, which `test_sync_keeps_a_lost_undo_of_an_edit_that_is_saved_again` showed.
 - **Test.** The scenario `branches/resolve_discards_saved_undo_of_rebuilt_workspace`.
+- **Regression.** A tester showed that `resolve` itself saves that shape if a merge equals the only head, and later refused disjoint edits. An undo now also needs an earlier successor of its base: `test_resolve_merges_across_a_version_that_repeats_its_parent`.
+- **Shelves.** A shelf of such an unsaved undo changed nothing. `shelve` now leaves the file out, names it and exits with 3: `test_shelve_names_an_old_version_of_a_rebuilt_state`.

@@ -71,6 +71,9 @@ pub async fn shelve_files(
     if !report.is_refused() {
         link_unsaved_files(workspace, depot, &mut unsaved, options, &mut report).await?;
     }
+    // Its base would equal its content, so `unshelve` would change nothing.
+    let old_versions = unsaved.extract_if(.., |working| working.is_ambiguous_old_version());
+    report.outdated.extend(old_versions.map(|working| working.file.path));
     if report.is_refused() || unsaved.is_empty() {
         return Ok(report);
     }

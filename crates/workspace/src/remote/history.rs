@@ -1,6 +1,6 @@
 //! Questions about the history of a file: its versions and their ancestors.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use deltastore_client::{Error, Result, Version, ignore_error};
@@ -100,6 +100,8 @@ impl Depot<'_> {
         let has_content =
             |base: &Base| base.value.is_some_and(|v| v.content == local.value.content);
         let equal = bases.clone().find(|(_, base)| base.value == Some(local.value));
+        let parent_ids = HashSet::<_>::from_iter(log.iter().flat_map(|version| &version.parents));
+        let has_successor = |version: &Version| parent_ids.contains(&version.id);
         let mut file = file.clone();
         match equal.or_else(|| bases.clone().find(|(_, base)| has_content(base))) {
             Some((version, base)) => {
@@ -112,13 +114,14 @@ impl Depot<'_> {
                 file.stat = local.get_reliable_stat().filter(|_| equal.is_some());
                 // See `WorkingFile::is_ambiguous_old_version`.
                 let is_head = file.shown_heads.iter().any(|head| head.base.value == base.value);
-                if !is_head && log.iter().any(|later| later.parents.contains(&version.id)) {
+                if !is_head && has_successor(version) {
                     let source = self.prefix.create_source(&file.path, file.base)?;
                     file.source =
                         source.map(|source| Source { relation: Relation::Unknown, ..source });
                 }
             }
-            None if log.first().is_some_and(|version| version.deleted) => {
+            // Beside a head with content, the file becomes another head, and so drops no edit.
+            None if log.iter().all(|version| version.deleted || has_successor(version)) => {
                 let earlier =
                     bases.next().map(|(_, base)| EarlierBase { base, may_be_loaded: true });
                 file.earlier_bases = Vec::from_iter(earlier);

@@ -154,6 +154,16 @@ async fn find_moved_keys(
     Ok(unsaved.into_iter().filter_map(find_move).collect())
 }
 
+/// Returns whether a deletion among the shown heads of `working` is a part of a rename.
+async fn has_rename(depot: &Depot<'_>, working: &WorkingFile) -> Result<bool> {
+    for head in working.file.shown_heads.iter().filter(|head| head.base.value.is_none()) {
+        if depot.follow_deletion(&working.key, head).await?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Adds to `report` each of `files` whose absence is no decision against the edits among its heads.
 pub async fn check_absent_files(
     workspace: &Workspace,
@@ -177,6 +187,10 @@ pub async fn check_absent_files(
             report
                 .add_refusal(&file.path, "Deleting it would drop an edit that its new path lacks.");
             report.conflicts.push(Conflict::new(&file.path, &file.shown_heads, file.get_base_id()));
+        } else if !is_forced && is_deletion_of_edit(working) && has_rename(depot, working).await? {
+            report.add_refusal(&file.path, "It is absent because a file was moved away, and another \
+                head is a different file, or one that was saved again after a restore. Add --take ID to \
+                keep that head, or --force to delete it.");
         } else if is_forced || (file.is_removed && !working.is_new()) {
             continue;
         } else if !selection.names_path(key) {

@@ -44,7 +44,7 @@ pub async fn select_predecessors(state: &State, depot: &Depot<'_>) -> Result<Vec
             let message = format!(
                 "nothing was saved, because {} synced changes have no number yet, and a save can \
                  follow only {CHANGE_PREDECESSOR_COUNT_MAX}; repeat it once `deltastore changes` \
-                 lists them",
+                 lists them, and `deltastore shelve` your work meanwhile",
                 poll.unnumbered.len()
             );
             Err(ErrorCode::Unavailable.with_message(message).into())
