@@ -11,7 +11,7 @@ use derive_new::new;
 use tokio::time::{Instant, sleep};
 
 use super::follower::Follower;
-use super::missing::MissingContents;
+use super::missing::{MissingContents, REVIEW_FAILURE_COUNT};
 use crate::audit::Audit;
 use crate::content::{ContentId, ContentName};
 use crate::disks::{ContentDisks, DiskSet};
@@ -24,7 +24,6 @@ const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a damaged content is fetched without knowing whether any version needs it.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
 const REVIEW_INTERVAL: Duration = Duration::from_secs(10);
-const REVIEW_FAILURE_COUNT: u32 = 7;
 const DAMAGE_BATCH_LENGTH: usize = 1024;
 
 /// Moves contents into and out of `MissingContents` after damage.
@@ -178,9 +177,8 @@ impl Worker for FetchReviewWorker {
         if self.damage.get_requeue_count() == 0 && !audit.is_pending() {
             missing.end_review();
         }
-        if !missing.list_failing(self.failure_count).is_empty() {
-            // Those that were queued later would otherwise wait for the next, doubled count.
-            self.damage.requeue_from_catalog(&missing.list_failing(REVIEW_FAILURE_COUNT));
+        if let Some(ids) = missing.select_for_review(self.failure_count) {
+            self.damage.requeue_from_catalog(&ids);
             self.failure_count = self.failure_count.saturating_mul(2);
         } else if !audit.is_pending() && missing.get_length() == 0 {
             self.failure_count = REVIEW_FAILURE_COUNT;

@@ -43,6 +43,7 @@ const INITIAL_DELAY: Duration = Duration::from_millis(200);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(10);
 /// The failed fetches of a damaged base after which its dependants are fetched without it.
 const BASE_FAILURE_COUNT_MAX: u32 = 3;
+pub(super) const REVIEW_FAILURE_COUNT: u32 = 7;
 /// How long a dependant waits for its damaged or lost base to be queued.
 const BASE_QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -160,6 +161,13 @@ impl MissingContents {
         let failing =
             items.filter(|item| item.failure_count >= failure_count && item.free_bytes_min == 0);
         failing.map(|item| item.name.get_id()).collect()
+    }
+
+    /// Returns the contents to review, if a fetch has failed `failure_count` times. Those that were
+    /// queued later are included, so that they do not wait for the next, doubled count.
+    pub(super) fn select_for_review(&self, failure_count: u32) -> Option<BTreeSet<ContentId>> {
+        let is_due = !self.list_failing(failure_count).is_empty();
+        is_due.then(|| self.list_failing(REVIEW_FAILURE_COUNT))
     }
 
     pub fn contains_key(&self, key: StorageKey) -> bool {
@@ -478,6 +486,22 @@ mod tests {
         missing.end_review();
         missing.add_content(old, None);
         assert_eq!(missing.get_oldest_age(), Duration::ZERO);
+    }
+
+    #[test]
+    fn review_includes_the_contents_that_began_to_fail_later() {
+        let missing = MissingContents::default();
+        let ids = [14, 13, REVIEW_FAILURE_COUNT - 1].map(|failure_count| {
+            let content = Content { hash: ContentHash([failure_count as u8; _]), size: 0 };
+            let name = ContentName { key: StorageKey([0; 8]), content, parent: None };
+            missing.add_content(name, None);
+            let mut queue = missing.queue.lock();
+            let items = &mut queue.shards.get_mut(&0).unwrap().items;
+            items.last_entry().unwrap().get_mut().failure_count = failure_count;
+            name.get_id()
+        });
+        assert_eq!(missing.select_for_review(14), Some([ids[0], ids[1]].into()));
+        assert_eq!(missing.select_for_review(28), None);
     }
 
     #[tokio::test(start_paused = true)]

@@ -58,7 +58,7 @@ fn feed_beside_commits_in_flight_needs_no_reconciliation() {
         };
         let count = count_requests(world, ("a", COMPARE_RANGES), load).await;
         // Anti-entropy sends a few, and reconciliations would send about one for each poll.
-        assert!(count < 15, "count={count}");
+        assert!(count < 10, "count={count}");
     });
 }
 

@@ -147,7 +147,8 @@ fn delta_is_not_stored_under_another_hash_than_the_confirmed_one() {
             (world.corrupt_deliveries(pairs), edit.create_intent(world, &edit.delta));
         let get_content_bytes = || world.get_machine("b1").get_status().unwrap().content_bytes;
         let start_bytes = get_content_bytes();
-        assert!(attempt_save(world, "a1", &intent).await.is_err());
+        let error = attempt_save(world, "a1", &intent).await.unwrap_err();
+        assert!(error.code.is_transient(), "a correct delta got error={error:?}");
         assert!(corruption.get_replacement_count() > 0);
         assert_eq!(get_content_bytes(), start_bytes);
     });

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use deltastore_cluster::Settings;
 use deltastore_delta::{EncodeOptions, encode_delta};
-use deltastore_model::{FilePath, Result, Version};
+use deltastore_model::{ErrorCode, FilePath, Result, Version};
 use deltastore_simulation::random::{draw_bytes, draw_in, draw_long_paths};
 use deltastore_simulation::{
     Block, Envelope, Intent, IntentEntry, IntentOptions, Machine, World, run_configured,
@@ -75,8 +75,10 @@ pub async fn attempt_save(world: &World, node: &str, intent: &Intent) -> Result<
 
 pub async fn retry_save(world: &World, node: &str, intent: &Intent) -> Version {
     for _ in 0..100 {
-        if let Ok(version) = attempt_save(world, node, intent).await {
-            return version;
+        match attempt_save(world, node, intent).await {
+            Ok(version) => return version,
+            // The checker accepts this code for any scripted delta, since one may be wrong.
+            Err(error) => assert_ne!(error.code, ErrorCode::HashMismatch, "{error}"),
         }
         sleep_ms(300).await;
     }

@@ -1,0 +1,51 @@
+# A review of tests that were changed or failed at random
+
+A model that had written none of these tests compared each with its earlier form. The machine had 32 cores and a load average of 75 to 140.
+
+## Changed tests
+
+| commit | change | verdict |
+|---|---|---|
+| 20990e4c | `save_histories` saves four files at a time. | As strict. The versions, assertions and timeouts are the same, and no assertion concerns the set-up's concurrency. |
+| caf136f0 | `slow_owner.rs` expects a handoff while the owner is slow. | As strict. No handoff in the first 10 s is still required. The dropped condition was the bug, and the return of saves now has a bound. |
+| e23fdd22 | The simulation's `read_batch` reads a damaged chunk again. | As strict as the protocol, whose client does the same. It needs a failed checksum and an unfinished corruption, and both calls of `record_corruption` lie within a marked fault. Other chunks are checked more than before. |
+| 024cfa09 | The system test of `cluster upgrade` retries for 120 s, through one node. | Restored earlier, by `test_no_save_fails_or_is_lost_with_the_default_retries`: default retries and discovery, from three sites. |
+| cd8a1f46 | The independent check accepts a proxy's 504. | Weaker, but equal to the manual: a proxy answers 504 to any write without a reply. The only forbidden write is a save, which must never become a version, and nodes are still checked for both rules. A window of 3 s for each node behind a proxy would cover nearly a whole isolation. |
+| c7595ec6 | Its audit waits 120 s, and a closed handshake counts as available. | As strict as the manual. `check_errors` still limits every failure to 10 s, and a closed handshake is a documented form of `overloaded`, which was accepted. |
+| 3a55abc0 | Its audit repeats a broken `verify`. | **Restored.** `check_errors` reports any request of the audit without a reply. |
+| c1bb3820 | It only counted a false refusal as stale. | **Restored** as `check_stale_refusals`. |
+| 911cc95e | The random histories always passed `--trust-parents`. | **Restored**, also in `graphs.py` and `imports.py`. |
+| 7724fc89, 629f1291 | `run` paused 15 and then 25 s between large saves. | **Restored** to 5 s, which was not run here. The reason was memory: 25 s took 5.7 GB on nine nodes. `run` now takes `--large-pause-s`. |
+| 7724fc89 | A branch of a denied file was exempt from availability. | **Restored** for every fault that leaves all sites up. |
+| af28d021 | Backlog seeds scrub every 15 s instead of 30. | As strict: the checker is the same, and other seeds scrub every 3 to 9 s. A node that gains a fifth volume can still exceed the wait, which would be a false failure. |
+| 4928ad63 | `has_true_time` accepts a raised time of a retried save. | Weaker, but equal to the guarantees, and only where the previous number or a closed time explains it. |
+| ea554c9a | Any scripted delta could get `hash_mismatch`. | **Restored.** `retry_save` hid that code; now only the scenario with a wrong delta accepts it. |
+| 4928ad63 | The tree test allows a page for each repeated request. | As strict without a repetition, and it now has three nodes and compares times. |
+| 05a53ff3 | `busy_depot.rs` allowed 15 comparisons. | **Restored** to 10. Its six seeds have 1 to 4. |
+| c56c2a35 | `round_trips.rs` doubled its bound and its delay. | As strict: both bounds equal the least duration of two round trips. |
+
+`--trust-parents` remains only where a user restores earlier bytes, which is the known issue of reversals: an undone line in `graphs.py` and `merges.py`, and the edits of `project_model.py`, whose lines and binary files return to earlier values.
+No save was refused as stale in over 150 random histories, nor in two runs of the independent check with 19,718 versions. The product's check is unchanged, so it misses no more stale edits.
+Both runs failed only `check_parity`: after an erasure or rollback, the lag at that site was up to 163 s.
+
+## Tests that failed at random
+
+| symptom | cause | change |
+|---|---|---|
+| `save` found a closed file open for writing. | One thread wrote while another started a process, which held the descriptor until its `exec`. With 24 such threads and no deltastore, a lease was refused 381 times in 2,174; with the write in a child process, never in 2,930. | The upgrade test and the independent check's workspaces had the same pattern, and now write through `dd`. |
+| Two traffic tests counted too many bytes. | A stall of the machine. One cause was reproduced, and the other is [still inferred](../bugs/requests/traffic-tests-fail-during-stalls.md). | None. `slow_request_causes_at_most_one_probe_in_10_ms` bounds the probes. |
+| `deltastore-bench faults` and the independent check time out in a recovery. | `pending_replication` includes the unfinished deliveries and handoffs of current saves, so it is never 0 while the load exceeds the capacity. CI's command failed with 0.7 cores for all its processes: every node, also at intact sites, had 6 to 25 pending and at most 3 missing contents. It passed with 2 cores. | None. The count would have to separate repairs from new work. |
+| A scenario's set-up failed with `sem_open: File exists`. | A killed process under libfaketime leaves a semaphore with its id, and the program `faketime` fails when it gets that id. | No scenario runs that program. |
+
+The fix that [seed 2130](../bugs/storage/late-failing-fetch-misses-review.md) found now has a test.
+
+## Suites on few cores
+
+| suite | build | cores | workers | failures |
+|---|---|--:|--:|---|
+| `tests/system`, `python/tests` | release | 4 | 8 | none |
+| `tests/system` | development | 2 | 10 | none |
+| `tests/scenarios` | development | 3 | 10 | the semaphore |
+| `tests/upgrade`, from 0.4.0 | development | 2 | 10 | none |
+
+Other programs used the same cores. All data was in memory, so these runs say nothing about a slow disk.
