@@ -45,7 +45,14 @@ The fix that [seed 2130](../bugs/storage/late-failing-fetch-misses-review.md) fo
 |---|---|--:|--:|---|
 | `tests/system`, `python/tests` | release | 4 | 8 | none |
 | `tests/system` | development | 2 | 10 | none |
+| `tests/system`, without `branches` and `blender` | development | 1 | 12 | four |
+| `python/tests` | development | 1 | 6 | none |
 | `tests/scenarios` | development | 3 | 10 | the semaphore |
+| the same, with that fixed | development | 1 | 10 | none |
 | `tests/upgrade`, from 0.4.0 | development | 2 | 10 | none |
+| `tests/upgrade`, from 0.3.1 | development | 1 | 8 | none |
+
+Of those four, `test_waiting_request_returns_nothing_of_a_branch_that_is_created_meanwhile` was wrong: it needed a command to end within the 8 s that a request can wait. It now repeats a request that has waited that long and is empty, while the command runs.
+The others are unchanged, and ran out of CPU time: a change of 4,000 entries got its 503 (`test_large_tree_from_shared_subtrees_equals_its_clone`), a read of 9 MiB had no reply within 15 s (`test_erased_node_and_lost_disk_are_rebuilt_without_the_wan`), and Blender's render took over 300 s.
 
 Other programs used the same cores. All data was in memory, so these runs say nothing about a slow disk.

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import time
 from pathlib import Path
 
 import pytest
@@ -230,9 +231,16 @@ async def test_waiting_request_returns_nothing_of_a_branch_that_is_created_meanw
         await edit_access(admin, create_rule("deny", "kim", "game/main/props/secret"))
         query = {"after": 1, "oldest_first": "true", "wait_ms": 8000}
         target = build_target("changes", prefix="game/next/props/secret/", **query)
-        waiting = asyncio.ensure_future(kim.send_request("GET", target))
-        await run_cli(admin, "branch", "create", "game/main", "game/next")
-        (await waiting).check_error(403, "forbidden")
+        creation = asyncio.create_task(run_cli(admin, "branch", "create", "game/main", "game/next"))
+        while True:
+            deadline_s = time.monotonic() + query["wait_ms"] / 1000
+            reply = await kim.send_request("GET", target)
+            if reply.status != 200 or creation.done() or time.monotonic() < deadline_s:
+                break
+            # The command takes longer than a request can wait.
+            assert reply.get_json(200)["changes"] == []
+        await creation
+        reply.check_error(403, "forbidden")
 
 
 async def test_rules_survive_a_restart_and_a_restore(tmp_path: Path) -> None:
