@@ -39,9 +39,10 @@ in a development build on a busy machine. Half of the listed files are denied, a
 
 | request | admin | restricted user |
 |---|---|---|
-| read | 179 | 157 |
-| page of the depot's listing | 7,068 | 12,059 |
-| page of a branch's listing | 8,686 | 12,985 |
-| page of `changes` | 11,492 | 13,699 |
+| read | 72 | 73 |
+| page of the depot's listing | 5,802 | 9,816 |
+| page of a branch's listing | 7,428 | 11,437 |
+| page of `changes` | 2,588 | 3,775 |
 
-After each edit, a new branch included, a user's first request takes 1.3 ms more, and the first listing of a directory about 3 ms. The node grew from 109 MiB to 382 MiB; its three caches hold at most 384 MiB.
+The last row was 2,478 and 11,082 in a release build, before [the search reused a file](../bugs/access/changes-search-each-branch.md). That build's other ratios were 1.01, 1.73 and 1.66.
+After each edit, a new branch included, a user's first request takes 1.1 ms more, and the first listing of a directory about 2.3 ms. The node grew from 128 MiB to 438 MiB; its three caches hold at most 384 MiB.
