@@ -115,8 +115,10 @@ async def test_first_save_of_a_permitted_user_needs_every_site_and_later_ones_do
         await branch_sdk(admin)
         cluster.kill_nodes([absent])
         for _ in range(2):
-            reply = await admin.send_save("PUT", "game/release/sdk/secret", b"1")
-            reply.check_error(503, "insufficient_sites")
+            target, headers = "/v1/files/game/release/sdk/secret", {"Idempotency-Key": "first"}
+            reply = await admin.send_once("PUT", target, b"1", headers)
+            assert reply.status in (503, 504), reply
+        assert await admin.get_heads("game/release/sdk/secret") == []
         cluster.restart_nodes([absent])
         await cluster.wait_until_converged()
         await admin.save_file("game/release/sdk/secret", b"1")
