@@ -20,6 +20,8 @@ use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, View, run_unt
 
 /// A call of its own costs a larger content less than copying its bytes.
 pub const GATHERED_BYTES_MAX: u64 = 64 << 10;
+/// An owner with a hung disk takes `REQUEST_TIMEOUT`, in the batch's call and in that of one chunk.
+const NEXT_HOLDER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the reply to `create_request` for each content, or `None` if that has failed.
 #[derive(Serialize, Deserialize)]
@@ -50,11 +52,11 @@ impl Request for ReadShortChunks {
 impl ContentReader {
     /// Returns the result of `read_chunk` for the first chunk of each of `versions`, without a base.
     pub async fn read_first_chunks(self: &Arc<Self>, versions: &[&Version]) -> Vec<Result<Chunk>> {
+        let deadline = Instant::now() + REQUEST_TIMEOUT + NEXT_HOLDER_TIMEOUT;
         // Otherwise each version would wait for the purges in turn.
         if let Err(error) = self.purged.wait_until_loaded().await {
             return vec![Err(error); versions.len()];
         }
-        let deadline = Instant::now() + REQUEST_TIMEOUT;
         let (view, mut groups) = (self.rpc.get_view(), BTreeMap::<_, Vec<_>>::new());
         let mut results = Vec::with_capacity(versions.len());
         for (index, &version) in versions.iter().enumerate() {

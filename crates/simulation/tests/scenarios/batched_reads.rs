@@ -67,6 +67,19 @@ fn batch_does_not_wait_for_a_slow_or_dead_owner() {
     }
 }
 
+/// So many batches use up the budget of hedges.
+#[test]
+fn batches_without_a_hedge_pass_over_an_owner_that_answers_no_read() {
+    check_scenario(&[3, 1], async |world| {
+        let versions = save_owned_files(world, "a2", 100).await;
+        let _delay = world.delay_messages(|message| {
+            [READ_CHUNK, READ_SHORT_CHUNKS].contains(&message.request_kind)
+                && *message.receiver.name == *"a2"
+        });
+        futures::future::join_all(versions.chunks(1).map(|batch| read_all(world, batch))).await;
+    });
+}
+
 #[test]
 fn batch_leaves_an_avoided_owner_to_the_single_reads() {
     check_scenario(&[3, 1, 1], async |world| {
