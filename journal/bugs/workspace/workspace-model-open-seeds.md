@@ -19,3 +19,12 @@ A model that had written none of them compared each with the code before it.
 - **7007171** exempts one exact line that no user writes. It is as strict.
 - **7032556** is as strict, since users undo edits only in the seeds in which a name tells its file. But both forms exempted a file with several names entirely. Now one of its names must lack the undone line.
 - The same commit made `check_save` skip every refused save. A later one narrowed that to the refusals that name `--trust-parents`.
+
+## Seeds of the model of branches
+
+Of 20,000 new seeds of `unfinished_merges_and_switches_lose_no_line`, two failed.
+
+| seed | symptom | cause | fix |
+|---|---|---|---|
+| 31012642 | A merge was recorded without its deletion | `sync --exact` had excluded the file, and the `sync` that included it again was killed. A file without a state counted as deleted | `save` asks for the heads of such a file |
+| 31015595 | An older merge was saved after a newer one | The model's graph had no nodes for the compared trees, unlike the client's | It has them |

@@ -45,12 +45,6 @@ pub struct MergeGraph {
     has_unknown_commits: bool,
 }
 
-impl FromIterator<AncestryEdgeDocument> for MergeGraph {
-    fn from_iter<I: IntoIterator<Item = AncestryEdgeDocument>>(edges: I) -> Self {
-        Self { graph: Graph::new(&Vec::from_iter(edges), &TagTrees::new(), []), ..Self::default() }
-    }
-}
-
 impl Graph {
     fn find_side(&self, point: &BranchPoint) -> Vec<NodeIndex> {
         Vec::from_iter(self.find_node(&fold_path(&point.directory), point.number))
@@ -62,6 +56,11 @@ impl Graph {
 }
 
 impl MergeGraph {
+    /// Returns the graph of `edges`, which involve no tag and no subdirectory, for bases of `points`.
+    pub fn from_edges(edges: &[AncestryEdgeDocument], points: &[BranchPoint]) -> Self {
+        Self { graph: Graph::new(edges, &TagTrees::new(), points), ..Self::default() }
+    }
+
     fn list_graphs(&self) -> impl Iterator<Item = (&str, &Graph)> {
         let others = self.subdirectory_graphs.iter().map(|(key, graph)| (key.as_str(), graph));
         [("", &self.graph)].into_iter().chain(others)

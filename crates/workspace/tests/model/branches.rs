@@ -318,7 +318,7 @@ fn run_seed(seed: u64) -> std::thread::Result<SuccessCounts> {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [330, 366, 1210, 2067, 3354, 3507] {
+    for seed in [330, 366, 1210, 2067, 3354, 3507, 31_012_642, 31_015_595] {
         run_seed(seed).unwrap();
     }
 }

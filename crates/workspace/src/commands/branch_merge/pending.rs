@@ -29,6 +29,7 @@ use crate::report::{
     EditReport, MergeConflict, MergeConflictKind, MergeReport, MergeSummary, SaveReport, SyncReport,
 };
 use crate::selection::Selection;
+use crate::state::file::has_content;
 use crate::state::pending::PendingEntry;
 use crate::state::pending_merge::{MergedPath, OpenConflict, PendingMerge};
 use crate::state::setting;
@@ -400,7 +401,11 @@ pub async fn check_pending_merge(
             && !workspace.files.is_empty_directory(split_path(&file.path).0);
         let is_saved = is_filled
             || saved_keys.contains(&**key)
-            || workspace.state.find_file(key, key)?.get_base_value() == file.value;
+            || match workspace.state.find_file(key, key)?.base {
+                Some(base) => base.value == file.value,
+                // An interrupted sync may not have fetched a file that was excluded.
+                None => file.value.is_none() && !has_content(&depot.fetch_heads(key).await?),
+            };
         if file.is_reverted || !is_saved {
             let message = format!(
                 "The save would lack the merge's result for it. Run `deltastore resolve PATH` to leave \

@@ -291,8 +291,8 @@ impl Cluster for MemoryCluster<'_> {
         Ok(Vec::new())
     }
 
-    async fn load_merge_graph(&self, _: &[BranchPoint]) -> Result<MergeGraph> {
-        Ok(self.store.borrow().edges.iter().cloned().collect())
+    async fn load_merge_graph(&self, points: &[BranchPoint]) -> Result<MergeGraph> {
+        Ok(MergeGraph::from_edges(&self.store.borrow().edges, points))
     }
 
     async fn find_changes(&self, _: ChangesQuery) -> Result<Vec<ChangeDocument>> {
