@@ -45,5 +45,6 @@ The last row is the Myers diff's worst case. So that diff now skips what the fir
 | also 320,000 shuffled normals of 5,832 values | 9.1, and 16.7 without the second rule | 4.5 | 8.4 | 15.9 |
 
 The 9.1 s, which are twice git's time, are of a build with `opt-level = 1`. Nearly all of it is the first diff's Myers fallback.
+The whole commands `diff` and `blame` took 1.8 and 1.7 s after a change of all line ends, against git's 2.3 and 3.6 s, and 2.1 and 2.0 s with shuffled faces, against 11.2 and 12.5 s. That omits the nodes' time.
 
 The wrong guess was that the library's histogram diff is bounded because it falls back to Myers. It does that only for frequent lines.

@@ -7,4 +7,4 @@
 - **Rejected.** Refusing merges behind a lost number: nothing could ever end that refusal.
 - **What remains.** If several damaged records leave the source open, the merge gets the oldest candidate, and the changes up to the true source count as picked. The source number of a branch of copies is not translated, so it has only the edges of its merges.
 - **Cost.** One more pass over the damaged catalog, and a new operation in log format 6. In such a depot, a save after the loss does not release a lock from before it.
-- **Test.** `test_merge_keeps_its_base_after_damaged_restores`, and the scenario `operator/merge_after_damaged_restore_omits_intact_changes`.
+- **Test.** `test_merge_keeps_its_base_after_damaged_restores`, the scenario `operator/merge_after_damaged_restore_omits_intact_changes`, and the expected failure `test_merge_between_two_lost_log_entries_keeps_its_base`.

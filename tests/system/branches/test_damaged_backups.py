@@ -60,3 +60,37 @@ async def test_merge_keeps_its_base_after_damaged_restores(
             await workspace.run_command("merge", prefixes[0])
             assert workspace.read_files() == {"first": b"1", "kept": b"2"}
             await workspace.save_files({})
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its source is uncertain")
+async def test_merge_between_two_lost_log_entries_keeps_its_base(tmp_path):
+    async with open_dev() as source, open_dev() as target:
+        client, restored = source.nodes[0].client, target.nodes[0].client
+        backup, change_ids = tmp_path / "backup", []
+
+        async def save_unrelated_file(name):
+            # A position numbers the earlier changes, so this one gets a log entry of its own.
+            await client.send_request("GET", "/v1/position?prefix=game/")
+            change_ids.append((await client.save_file(f"game/{name}", b"unrelated"))["change"])
+            await client.send_request("GET", "/v1/position?prefix=game/")
+
+        await client.save_file("game/main/first", b"1")
+        await run_cli(client, "branch", "create", "game/main", "game/release")
+        main = await clone_workspace(client, tmp_path / "main", prefix="game/main")
+        release = await clone_workspace(client, tmp_path / "release", prefix="game/release")
+        await save_unrelated_file("before")
+        await main.save_files({"undone": b"2"})
+        await release.run_command("merge", "game/main")
+        await release.save_files({})
+        await save_unrelated_file("after")
+        await main.run_command("rm", "undone")
+        await main.save_files({})
+        await run_cli(client, "backup", "create", backup)
+        for change_id in change_ids:
+            flip_byte(backup, bytes.fromhex(change_id), "catalog-*.log")
+        await run_cli(restored, "backup", "restore", backup, "--allow-damage", expected_status=1)
+
+        release = await clone_workspace(restored, tmp_path / "restored", prefix="game/release")
+        await release.run_command("merge", "game/main")
+        if "undone" in release.read_files():
+            pytest.fail("the merge omits the deletion")
