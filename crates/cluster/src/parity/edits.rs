@@ -183,7 +183,16 @@ impl ParityStores {
                 }
             }
         }
+        let set = self.store.get_set();
         for (disk, edits) in groups {
+            // After a disk fault of its site, this node may not know a purge that the disk has erased,
+            // and that the disk therefore never erases again.
+            let owner = set.disks.iter().find(|other| Arc::ptr_eq(&other.parity, &disk));
+            let is_purged = |id @ (key, hash)| {
+                is_purged(id)
+                    || owner
+                        .is_none_or(|owner| owner.store.has_tombstone(key, hash).unwrap_or(true))
+            };
             let results = disk.apply_edits(&edits, &is_purged).unwrap_or_else(|error| {
                 tracing::debug!(%error, "stripes were not stored");
                 vec![false; edits.len()]

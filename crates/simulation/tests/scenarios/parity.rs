@@ -306,6 +306,37 @@ fn purge_during_an_outage_of_its_parity_node_is_erased_there_and_never_decoded()
     });
 }
 
+/// The third site has missed the purge, and is the only one that the restarted site reaches.
+#[test]
+fn parity_node_that_has_forgotten_an_erased_purge_does_not_cover_its_content_again() {
+    check_scenario(&[3, 1, 1], async |world| {
+        let leak = save_content(world, 0, None, &draw_bytes(20_000)).await;
+        sleep_ms(2000).await;
+        world.wait_until_covered().await;
+        let id = (leak.entry.storage_key, leak.entry.content.unwrap().hash);
+        let mut machines = world.list_site_machines("a");
+        let index = machines.iter().position(|machine| machine.has_parity_of(id)).unwrap();
+        let parity_node = machines.remove(index);
+        let snapshots = Vec::from_iter(machines.iter().map(|machine| machine.disk.take_snapshot()));
+        let isolation = isolate_site(world, "c");
+        while world.purge_version(&world.get_machine("b1"), &leak).await.is_err() {}
+        sleep_ms(10_000).await;
+        assert!(!parity_node.has_parity_of(id));
+        world.mark_disk_fault();
+        for (machine, snapshot) in machines.iter().zip(&snapshots) {
+            machine.disk.restore_snapshot(snapshot);
+        }
+        parity_node.erase_catalog();
+        let other_isolation = isolate_site(world, "b");
+        drop(isolation);
+        sleep_ms(MINUTE_MS).await;
+        drop(other_isolation);
+        world.wait_until_settled().await;
+        world.mark_disk_fault();
+        assert!(!parity_node.has_parity_of(id));
+    });
+}
+
 #[test]
 fn reported_lag_stays_under_a_minute_while_purges_follow_each_other() {
     check_scenario(&[3, 1], async |world| {

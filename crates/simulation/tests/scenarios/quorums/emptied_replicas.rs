@@ -43,6 +43,25 @@ fn emptied_and_lagging_replica_do_not_hide_a_save() {
     }
 }
 
+#[test]
+fn emptied_replica_beside_an_erased_site_serves_no_purged_content() {
+    check_scenario(&[3, 3], async |world| {
+        let version = save_history(world, "b1", 1).await.0.remove(0);
+        sleep_ms(5000).await;
+        let [lagging, emptied, holder] = list_holders(world, "b").try_into().ok().unwrap();
+        lagging.switch_off();
+        while world.purge_version(&emptied, &version).await.is_err() {}
+        world.mark_disk_fault();
+        holder.switch_off();
+        world.list_site_machines("a").iter().for_each(|machine| machine.replace_disk());
+        emptied.erase_catalog();
+        lagging.switch_on();
+        sleep_ms(20_000).await;
+        world.read_version(&emptied, version.id).await.unwrap_err();
+        holder.switch_on();
+    });
+}
+
 /// The node that never starts keeps every audit from ending.
 #[test]
 fn emptied_and_lagging_replica_do_not_hide_a_save_before_the_first_audit() {
