@@ -62,9 +62,11 @@ impl RecordCoverage {
             Self::Confirmed => {
                 let others = Vec::from_iter(view.get_other_active_sites());
                 let has_all_others = others.iter().copied().all(has_quorum);
+                let has_ready_other = others.iter().copied().any(has_ready_quorum);
                 match has_quorum(view.get_site()) {
-                    true => has_all_others || others.iter().copied().any(has_ready_quorum),
-                    false => has_all_others && !others.is_empty(),
+                    true => has_all_others || has_ready_other,
+                    // A single site that is not ready may be the one with the disk fault.
+                    false => has_all_others && (others.len() > 1 || has_ready_other),
                 }
             }
             Self::ConfirmedWithout(name) => {
