@@ -487,7 +487,7 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
     ),
     "join-without-records": (
         ["small_site_serves_saves_while_a_new_node_copies_the_catalog"],
-        [("cluster/src/membership/driver.rs", "list_joiners(site, 2)", "list_joiners(site, 0)")],
+        [("cluster/src/membership/driver.rs", "site.next_replicas.is_some()).map", "false).map")],
     ),
     "purge-skips-spares": (
         ["purge_erases_spare_copies_also_those_of_an_earlier_start"],

@@ -196,6 +196,11 @@ impl Catalog {
         self.reserve.check_active(|reserve| reserve.check_free_space(self.tables.log.get_end(), 0))
     }
 
+    /// Returns whether several times the reserve is free, so that writes which can wait harm no save.
+    pub fn has_spare_space(&self) -> bool {
+        self.reserve.has_spare_space()
+    }
+
     /// Continues after `NeedsRecovery` as if the process had restarted: discards what a failed
     /// fsync may have lost and, after damage, rebuilds the index. Meanwhile other calls fail with
     /// `Io`, except `sync` and `maintain`, which wait.

@@ -13,7 +13,7 @@ use crate::{Result, StoreError};
 const CHECK_DIVISOR: u64 = 64;
 /// A catch-up leaves half of the catalog's reserve for votes and drops, but at most this.
 const CATCH_UP_RESERVED_BYTES_MAX: u64 = 8 << 20;
-/// The ballast is stored only while this multiple of the catalog's reserve stays free.
+/// The ballast is stored, and a learner copies, only while this multiple of the catalog's reserve stays free.
 const BALLAST_RESERVE_FACTOR: u64 = 4;
 
 pub(crate) struct Reserve {
@@ -131,6 +131,11 @@ impl CatalogReserve {
             *state = BallastState::Released;
         }
         *state == BallastState::Released
+    }
+
+    pub fn has_spare_space(&self) -> bool {
+        let Reserve { disk, reserved_bytes, .. } = &self.regular;
+        disk.get_free_bytes().is_ok_and(|bytes| bytes >= BALLAST_RESERVE_FACTOR * reserved_bytes)
     }
 
     pub fn begin_catch_up(&self) -> CatchUpGuard {

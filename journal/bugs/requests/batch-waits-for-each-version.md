@@ -1,6 +1,6 @@
 # A batched read took 2 s for each version to fail
 
-- **Found by** simulation seed 500000610612, and its second form by reading that code.
+- **Found by** simulation seeds 41553, 41682, 500000610612, 750000611299 and 750000611671, and its second form by reading that code.
 - **Symptom.** At a node that had not read the purges since its start, a batch of six short contents had no answer after 10 s. Beside stalled reads, one took 16 s.
 - **Cause.** The batch checked its versions in series, and each check waited for the purges. And the single reads after a failed call to the owner began a timeout of their own.
 - **Fix.** It waits for the purges once, and all of its reads share one deadline.

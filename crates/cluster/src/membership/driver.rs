@@ -85,9 +85,15 @@ impl Membership {
         }
         let mut peers = view.get_site_peers(view.get_site());
         peers.retain(|peer| !peer.is_self);
-        let calls = peers.iter().map(|peer| self.rpc.call_peer(view, peer, GetStatus));
-        let statuses = try_join_all(Vec::from_iter(calls)).await?;
-        Ok(statuses.iter().all(|status| status.pending_replication == 0))
+        // Under load, the nodes rarely have nothing pending at the same moment.
+        let wait_until_repaired = |peer: Arc<Peer>| async move {
+            while self.rpc.call_peer(view, &peer, GetStatus).await?.pending_replication > 0 {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            Outcome::Ok(())
+        };
+        let waits = try_join_all(Vec::from_iter(peers.into_iter().map(wait_until_repaired)));
+        Ok(matches!(tokio::time::timeout(TAKEOVER_DELAY, waits).await, Ok(Ok(_))))
     }
 }
 
@@ -118,19 +124,18 @@ impl Request for MeasureLoad {
     }
 }
 
-/// Returns the nodes that become a replica in a set of `site.next_replicas` that has at most
-/// `length_max` members.
-fn list_joiners(site: &Site, length_max: usize) -> BTreeSet<&Name> {
+/// Returns the nodes that become a replica of some partition in `site.next_replicas`.
+fn list_joiners(site: &Site) -> BTreeSet<&Name> {
     let pairs = site.replicas.iter().zip(site.next_replicas.iter().flatten());
-    let added = pairs
-        .filter(|(_, next)| next.len() <= length_max)
-        .flat_map(|(current, next)| next.iter().filter(|index| !current.contains(index)));
+    let added =
+        pairs.flat_map(|(current, next)| next.iter().filter(|index| !current.contains(index)));
     added.map(|&index| &site.nodes[usize::from(index)].name).collect()
 }
 
-/// Returns the joiners of `site` without which its next replicas have no majority.
+/// Includes the joiners of later steps, so that a site does not stay at two replicas, which need both.
 fn list_learners(site: &Site) -> BTreeSet<&Name> {
-    list_joiners(site, 2)
+    let names = site.nodes.iter().filter(|_| site.next_replicas.is_some()).map(|node| &node.name);
+    names.filter(|name| !site.list_learned_partitions(name).is_empty()).collect()
 }
 
 /// Returns the nodes of the sets in `site.next_replicas` that differ from the current ones.
@@ -491,7 +496,7 @@ impl Membership {
         awaits_joiners: bool,
     ) -> Outcome<()> {
         let partitions = view.get_all_partitions();
-        let joiners = if awaits_joiners { list_joiners(site, usize::MAX) } else { BTreeSet::new() };
+        let joiners = if awaits_joiners { list_joiners(site) } else { BTreeSet::new() };
         let is_sufficient = |replies: &Replies<()>| {
             let has_merged = |name: &Name| replies.iter().any(|(peer, ())| peer.name == *name);
             let is_covered = |&partition: &Partition| match &site.next_replicas {

@@ -19,6 +19,7 @@ use crate::rpc::{Failure, Outcome, Peer, Ping, Replies, View};
 use crate::worker::{Worker, WorkerState};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The sites that must each contribute a quorum.
 struct CoveringRule<'a> {
@@ -151,19 +152,41 @@ impl Replicator {
             let state = self.replica.read_state();
             (state.view.clone(), state.start_id)
         };
-        let mut partitions = view.get_own_partitions();
+        let own_partitions = view.get_own_partitions();
+        self.reconcile_partitions(&view, start_id, &own_partitions).await?;
+        let learned_partitions = view.get_site().list_learned_partitions(&view.name);
         // A learner without the space for a partition must not delay another change of the layout.
-        if !view.layout.sites.iter().any(Site::is_in_transition) {
-            partitions.extend(view.get_site().list_learned_partitions(&view.name));
+        if !learned_partitions.is_empty() && !view.layout.sites.iter().any(Site::is_in_transition) {
+            // Every quorum of its own partitions needs this node, so their saves keep some space.
+            let wait_until_full = async {
+                while own_partitions.is_empty() || self.catalog.has_spare_space() {
+                    tokio::time::sleep(SPACE_POLL_INTERVAL).await;
+                }
+            };
+            let copy = Box::pin(self.reconcile_partitions(&view, start_id, &learned_partitions));
+            tokio::select! {
+                biased;
+                () = wait_until_full => return Err(Failure::NotReady),
+                outcome = copy => outcome?,
+            }
         }
+        self.replica.check_start(start_id)
+    }
+
+    async fn reconcile_partitions(
+        self: &Arc<Self>,
+        view: &Arc<View>,
+        start_id: u64,
+        partitions: &[Partition],
+    ) -> Outcome<()> {
         let rules = [CoveringRule::create_unready(view.get_active_sites(), &self.replica)];
         let covered =
-            self.reconcile_with(&view, start_id, &rules, &partitions, &mut BTreeSet::new()).await?;
+            self.reconcile_with(view, start_id, &rules, partitions, &mut BTreeSet::new()).await?;
         if covered.len() < partitions.len() {
             return Err(Failure::NotReady);
         }
-        self.pull_from_reachable_replicas(&view, &partitions).await;
-        self.replica.check_start(start_id)
+        self.pull_from_reachable_replicas(view, partitions).await;
+        Ok(())
     }
 
     /// An unacknowledged change may be on a minority. It would arrive after the audit, when this

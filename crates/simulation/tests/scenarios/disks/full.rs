@@ -297,6 +297,50 @@ fn site_keeps_its_quorum_while_it_shrinks_to_a_full_node() {
     });
 }
 
+/// a1 has its own partitions, but not the space for a partition of a2.
+#[test]
+fn learner_that_is_too_small_keeps_its_own_partitions_writable_and_blocks_no_other_change() {
+    let (run_count, configure) = (std::cell::Cell::new(0), |settings: &mut Settings| {
+        (settings.inline_bytes_max, settings.memtable_bytes) = (16 << 10, 1 << 20);
+    });
+    for is_removal in [false, true] {
+        check_configured_scenario(&[2, 2], configure, async |world| {
+            let (machine, layout) = (world.get_machine("a1"), world.get_layout());
+            let depots = ["a1", "a2"].map(|name| {
+                let mut depots = (0..100).map(|index| format!("depot{index}"));
+                depots.find(|depot| layout.sites[0].is_replica(layout.get_partition(depot), name))
+            });
+            // A seed with few partitions may give all to one node.
+            let [Some(own_depot), Some(other_depot)] = depots else { return };
+            run_count.set(run_count.get() + 1);
+            let create_deletion = |depot: &str, index: usize| {
+                let path = FilePath::parse(&format!("{depot}/{index:0200}")).unwrap();
+                IntentEntry { path, parents: Vec::new(), content: None, copied_from: None }
+            };
+            for start in (0..3000).step_by(50) {
+                let entries = (start..start + 50).map(|index| create_deletion(&other_depot, index));
+                retry_save(world, "b1", &world.create_intent(entries.collect())).await;
+            }
+            world.wait_until_settled().await;
+            machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 400_000));
+            if is_removal {
+                world.drain_node("a2").await
+            } else {
+                world.add_node("a").await
+            }
+            sleep_ms(30_000).await;
+            let intent = world.create_intent(vec![create_deletion(&own_depot, 0)]);
+            attempt_save(world, "a1", &intent).await.unwrap();
+            world.drain_node("b2").await;
+            let find_member = || world.get_layout().find_node("b2").map(|_| "b2 stays".into());
+            world.wait_until_clear(find_member).await;
+            assert!(!world.get_layout().sites[0].is_placed(), "node=a1 had enough space");
+            machine.disk.set_capacity(None);
+        });
+    }
+    assert!(run_count.get() >= 2, "run_count={}", run_count.get());
+}
+
 /// Purges a content whose dependant does not fit into the data directory of a1 as a snapshot.
 async fn purge_base_at_full_node(world: &World) {
     let (versions, _) = save_history(world, "b1", 2).await;
