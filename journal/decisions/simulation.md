@@ -147,3 +147,10 @@ With the fixes, 15,000 seeds from 5,000,000 had no violation.
 The seeds with slow links had a limit of 6 MiB, but sent at most 1 MB of requests. Those from 2,000,000,000,000 on block the replies to votes while a larger backlog forms.
 With the bound on a round reverted, 2 of the first 6 did not converge. With 15 changes instead of 30 none had failed. With the bounds on `GetRoots` reverted, 2 of 6 did not
 converge, and the run was stopped after 12 minutes. Without reports of progress, 1 of the 24 seeds with slow links did not. `plant_bugs.py` has the three as `STALLS`.
+
+## After the learners
+
+5700 new seeds of the plain range, that with branches and that with lost replicas gave six violations: five of [a late batch](../bugs/requests/batch-waits-for-each-version.md), and [a forgotten purge](../bugs/purge/forgotten-purge-returns-to-parity.md). All were faults of the product.
+
+`plant_bugs.py` now reverts the fixes of failed writes, emptied replicas, learners and drains, beside that of retained encodings. With all five reverted, each of their scenarios fails, and so do 7 of 120 seeds from 750,000,000,000, but none of the first 120 plain ones.
+No random seed has shown a failed write during a purge: one site's loss is repaired from the others at once. A scenario therefore fails each operation in turn, and blocks that repair.

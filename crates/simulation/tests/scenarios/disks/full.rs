@@ -322,7 +322,8 @@ fn learner_that_is_too_small_keeps_its_own_partitions_writable_and_blocks_no_oth
                 retry_save(world, "b1", &world.create_intent(entries.collect())).await;
             }
             world.wait_until_settled().await;
-            machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 400_000));
+            // The disk counts as full below 256 KiB, and takes records down to 64 KiB.
+            machine.disk.set_capacity(Some(machine.disk.get_used_bytes() + 200_000));
             if is_removal {
                 world.drain_node("a2").await
             } else {
