@@ -36,6 +36,7 @@ Both runs failed only `check_parity`: after an erasure or rollback, the lag at t
 | Two traffic tests counted too many bytes. | A stall of the machine. One cause was reproduced, and the other is [still inferred](../bugs/requests/traffic-tests-fail-during-stalls.md). | None. `slow_request_causes_at_most_one_probe_in_10_ms` bounds the probes. |
 | `deltastore-bench faults` and the independent check time out in a recovery. | `pending_replication` includes the unfinished deliveries and handoffs of current saves, so it is never 0 while the load exceeds the capacity. CI's command failed with 0.7 cores for all its processes: every node, also at intact sites, had 6 to 25 pending and at most 3 missing contents. It passed with 2 cores. | None. The count would have to separate repairs from new work. |
 | A scenario's set-up failed with `sem_open: File exists`. | A killed process under libfaketime leaves a semaphore with its id, and the program `faketime` fails when it gets that id. | No scenario runs that program. |
+| `test_offline_rm_keeps_the_only_copy_of_a_lost_version` failed once, for `sync`. | Probably a lookup of over 3 s, which by design leaves the warning to the next command. Pausing the other site for 7 s fails that case alone. The output was not kept, and 460 runs on few cores did not repeat it. | The test repeats a command that took that long and settled nothing. Other tests of retained files have the same dependency. |
 
 The fix that [seed 2130](../bugs/storage/late-failing-fetch-misses-review.md) found now has a test.
 

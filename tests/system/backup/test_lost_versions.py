@@ -1,5 +1,6 @@
 """Workspaces whose versions a restore has lost."""
 
+import time
 from contextlib import asynccontextmanager
 
 import pytest
@@ -11,6 +12,8 @@ from operations import open_dev, run_cli, save_change
 # A version with this query precedes the lost ones in time, as after an import or with a slow clock.
 EARLY_ORIGIN = {"author": "carl", "time": "2020-01-01T00:00:00Z"}
 EARLIER_BASE_COUNT_MAX = 64
+# A retained file whose version has no answer within this time waits for the next command.
+SHORT_LOOKUP_TIMEOUT_S = 3
 
 
 @asynccontextmanager
@@ -179,7 +182,12 @@ async def test_offline_rm_keeps_the_only_copy_of_a_lost_version(tmp_path, comman
         cluster.restart_nodes(cluster.nodes)
         await cluster.wait_until_converged()
         expected_status = 3 if command == ("sync",) else 0
-        report = await run_cli(admin, *command, cwd=workspace, expected_status=expected_status)
+        while True:
+            deadline_s = time.monotonic() + SHORT_LOOKUP_TIMEOUT_S
+            report = await run_cli(admin, *command, cwd=workspace, expected_status=expected_status)
+            is_settled = report["locks"]["warnings"] and len(list_retained_files()) == 1
+            if is_settled or time.monotonic() < deadline_s:
+                break
         (retained_file,) = list_retained_files()
         (warning,) = report["locks"]["warnings"]
         assert str(retained_file) in warning
