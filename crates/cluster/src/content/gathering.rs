@@ -11,17 +11,14 @@ use deltastore_model::{Result, Version};
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::chunks::{CachedChunk, Chunk, ReadChunk, Selection};
 use super::name::{BULK_BYTES_MIN, ContentName};
 use super::read::ContentReader;
-use crate::rpc::{Failure, Outcome, Peer, REQUEST_TIMEOUT, Request, View, run_until};
+use crate::rpc::{Failure, Outcome, Peer, Request, View};
 
 /// A call of its own costs a larger content less than copying its bytes.
 pub const GATHERED_BYTES_MAX: u64 = 64 << 10;
-/// An owner with a hung disk takes `REQUEST_TIMEOUT`, in the batch's call and in that of one chunk.
-const NEXT_HOLDER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Returns the reply to `create_request` for each content, or `None` if that has failed.
 #[derive(Serialize, Deserialize)]
@@ -52,7 +49,6 @@ impl Request for ReadShortChunks {
 impl ContentReader {
     /// Returns the result of `read_chunk` for the first chunk of each of `versions`, without a base.
     pub async fn read_first_chunks(self: &Arc<Self>, versions: &[&Version]) -> Vec<Result<Chunk>> {
-        let deadline = Instant::now() + REQUEST_TIMEOUT + NEXT_HOLDER_TIMEOUT;
         // Otherwise each version would wait for the purges in turn.
         if let Err(error) = self.purged.wait_until_loaded().await {
             return vec![Err(error); versions.len()];
@@ -81,8 +77,8 @@ impl ContentReader {
                 let (indexes, versions): (Vec<_>, Vec<_>) = group.into_iter().unzip();
                 let results = match owner.filter(|owner| !owner.is_self && !view.is_avoided(owner))
                 {
-                    Some(owner) => self.read_at_owner(view, &owner, &versions, deadline).await,
-                    None => self.read_remaining(&versions, Vec::new(), deadline).await,
+                    Some(owner) => self.read_at_owner(view, &owner, &versions).await,
+                    None => self.read_remaining(&versions, Vec::new()).await,
                 };
                 indexes.into_iter().zip(results)
             }
@@ -102,16 +98,12 @@ impl ContentReader {
         self: &Arc<Self>,
         versions: &[&Version],
         mut chunks: Vec<Option<Chunk>>,
-        deadline: Instant,
     ) -> Vec<Result<Chunk>> {
         chunks.resize(versions.len(), None);
         let read = |(index, chunk): (usize, Option<Chunk>)| async move {
             match chunk {
                 Some(chunk) => Ok(chunk),
-                None => {
-                    let read = Box::pin(self.read_chunk(versions[index], None, None, 0));
-                    run_until(deadline, read).await
-                }
+                None => Box::pin(self.read_chunk(versions[index], None, None, 0)).await,
             }
         };
         join_all(Vec::from_iter(chunks.into_iter().enumerate().map(read))).await
@@ -123,7 +115,6 @@ impl ContentReader {
         view: &Arc<View>,
         owner: &Arc<Peer>,
         versions: &[&Version],
-        deadline: Instant,
     ) -> Vec<Result<Chunk>> {
         let names = Vec::from_iter(versions.iter().copied().filter_map(ContentName::from_version));
         let call_owner = async {
@@ -142,11 +133,11 @@ impl ContentReader {
             Ok(chunks)
         };
         let read_separately = |_| async {
-            let results = self.read_remaining(versions, Vec::new(), deadline).await;
+            let results = self.read_remaining(versions, Vec::new()).await;
             Ok(results.into_iter().map(Result::ok).collect())
         };
         let holders = view.get_holders(view.get_site(), names[0].key);
         let chunks = self.rpc.run_hedged(&holders, call_owner, read_separately).await;
-        self.read_remaining(versions, chunks.unwrap_or_default(), deadline).await
+        self.read_remaining(versions, chunks.unwrap_or_default()).await
     }
 }

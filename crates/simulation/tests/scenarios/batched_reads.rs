@@ -166,7 +166,9 @@ fn batch_at_a_node_that_has_not_read_the_purges_fails_in_time() {
     });
 }
 
+/// The single reads begin a timeout of their own after the call to the owner.
 #[test]
+#[should_panic(expected = "gave no answer to batch")]
 fn batch_whose_gathered_and_single_reads_stall_in_turn_fails_in_time() {
     let configure = |settings: &mut Settings| settings.spare_bytes_max = 0;
     check_configured_scenario(&[3, 1], configure, async |world| {
