@@ -8,3 +8,4 @@
 - **Test.** The scenario `branches/resolve_discards_saved_undo_of_rebuilt_workspace`.
 - **Regression.** A tester showed that `resolve` itself saves that shape if a merge equals the only head, and later refused disjoint edits. An undo now also needs an earlier successor of its base: `test_resolve_merges_across_a_version_that_repeats_its_parent`.
 - **Shelves.** A shelf of such an unsaved undo changed nothing. `shelve` now leaves the file out, names it and exits with 3: `test_shelve_names_an_old_version_of_a_rebuilt_state`.
+- **Open.** If `resolve` repeats a head that already has an unshown successor, the refusal remains. One of 10,000 new seeds showed it: the expected failure `resolve_merges_across_a_repetition_of_an_outdated_head`.

@@ -10,3 +10,4 @@
 | The file was moved | The source of the rename counted as a current version, although the merge had replaced it. | A source that is the old path's parent is treated as that parent. |
 
 - **Tests.** The two tests that start with `a_buffer_from_before_a_merge_is_refused`. `a_stale_edit_over_an_undo_is_refused_with_conflict_markers_or_without_the_cache` now removes `unsaved/`, so that it still lacks the text.
+- **Later.** A move to a path that a sync had vacated took that path's record. An unsaved result now keeps its own: the scenario `branches/move_to_former_path_disables_stale_check`.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use deltastore_client::{Error, Result};
 use deltastore_model::{VersionId, fold_path};
 
-use crate::commands::executor::added_files::forget_changed_additions;
+use crate::commands::executor::added_files::{forget_additions, list_changed_additions};
 use crate::commands::executor::aliases::record_local_spellings;
 use crate::commands::executor::permissions::update_permissions;
 use crate::commands::executor::replacements::record_unwritten_reverts;
@@ -62,7 +62,7 @@ pub async fn revert_files(
     let files = workspace
         .state
         .list_files(&selection, |summary| summary.is_tracked || summary.is_marked)?;
-    let added_keys = forget_changed_additions(workspace, &selection)?;
+    let added_keys = list_changed_additions(workspace, &selection)?;
     let known_keys = files.iter().map(|(key, _)| key).chain(held.keys()).chain(&added_keys);
     if let Some(path) = named.list_unmatched(known_keys).first() {
         return Err(Error::Workspace(format!(
@@ -86,6 +86,7 @@ pub async fn revert_files(
         plan_revert(&workspace.prefix, observed, &renames, &copy_keys, &parent_paths, named)?;
     renames.retain(|(_, new_key)| !copy_keys.contains(new_key));
     let mut applied = execute_plan(workspace, Some(depot), plan).await?;
+    forget_additions(workspace, &added_keys)?;
     let mut report = SyncReport::default();
     report.locks.warnings.extend(copy_keys.iter().map(|key| {
         format!(

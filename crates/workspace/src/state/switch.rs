@@ -24,7 +24,8 @@ const CHUNK_FILE_COUNT: usize = 2048;
 const FORMER_PREFIX_COUNT_MAX: usize = 8;
 
 /// The settings that describe the directory on disk, and so hold in any branch.
-const KEPT_SETTINGS: [&str; 7] = [
+const KEPT_SETTINGS: [&str; 8] = [
+    setting::ADDED_FILES.key,
     setting::ROOT.key,
     setting::WORKSPACE_ID.key,
     setting::LOCK_HOLDER.key,

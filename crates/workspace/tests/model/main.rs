@@ -153,6 +153,13 @@ fn seeds_that_once_failed_pass() {
     [41_308, 201_280, 20_021_980].into_iter().for_each(|seed| check_seed(seed, create_model));
 }
 
+/// A known issue: `resolve` takes a version in which it has repeated an outdated head for an undo.
+#[test]
+#[should_panic(expected = "the workspaces keep a conflict")]
+fn resolve_merges_across_a_repetition_of_an_outdated_head() {
+    check_seed(31_000_284, other_programs::create_model);
+}
+
 fn check_seed(seed: u64, create_model: fn(u64) -> Model) {
     if let Err(panic) = run_seed(seed, create_model(seed)) {
         std::panic::resume_unwind(panic);

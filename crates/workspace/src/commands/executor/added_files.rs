@@ -119,9 +119,9 @@ pub fn include_named_additions(
     Ok(())
 }
 
-/// Forgets the added files in `selection` that a scan ignores, so that they refuse no save. Returns their keys.
-pub fn forget_changed_additions(
-    workspace: &mut Workspace,
+/// Returns the keys of the added files in `selection` that a scan ignores.
+pub fn list_changed_additions(
+    workspace: &Workspace,
     selection: &Selection,
 ) -> Result<HashSet<String>> {
     let (present, _) = list_unscanned_additions(workspace, selection, &[])?;
@@ -130,12 +130,16 @@ pub fn forget_changed_additions(
     }
     let candidates = scan_files(workspace, selection)?.candidates;
     let (additions, _) = list_unscanned_additions(workspace, selection, &candidates)?;
-    let keys = HashSet::from_iter(additions.into_iter().map(|addition| addition.key));
+    Ok(additions.into_iter().map(|addition| addition.key).collect())
+}
+
+/// Leaves the added files `keys` to the patterns, so that they refuse no save.
+pub fn forget_additions(workspace: &mut Workspace, keys: &HashSet<String>) -> Result<()> {
     let mut update = Update::default();
     workspace.state.change_setting(&mut update, setting::ADDED_FILES, |files| {
         files.retain(|key, _| !keys.contains(key))
     })?;
-    workspace.state.commit_update(update).map(|()| keys)
+    workspace.state.commit_update(update)
 }
 
 /// Forgets the added files that are saved or absent, and the markers, which the scan finds.

@@ -63,7 +63,7 @@ pub fn record_replacements(
         let mut record = state.get_replacement(&old.key, &old.file)?;
         // `resolve --into` removes the file at the new path by a plan of its own.
         let is_vacated = previous.written_content.is_none() && !previous.versions.is_empty();
-        if moved.is_some() && is_vacated {
+        if moved.is_some() && is_vacated && !record.has_unsaved_result(&old.file) {
             previous.versions.iter().rev().for_each(|(path, base)| record.add_version(path, *base));
             (record.written_content, record.written_version) = (content, None);
         }

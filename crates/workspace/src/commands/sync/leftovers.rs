@@ -6,7 +6,7 @@ use deltastore_client::Result;
 use deltastore_model::fold_path;
 
 use crate::commands::executor::added_files::{
-    forget_changed_additions, has_added_content, list_added_files,
+    forget_additions, has_added_content, list_added_files, list_changed_additions,
 };
 use crate::commands::executor::execute_plan;
 use crate::commands::observe::find_unsaved_files;
@@ -114,7 +114,8 @@ pub async fn discard_changes(
         files.retain(|file| !selection.contains(file.prefix[root.len()..].trim_end_matches('/')))
     })?;
     workspace.state.commit_update(update)?;
-    forget_changed_additions(workspace, selection)?;
+    let changed_keys = list_changed_additions(workspace, selection)?;
+    forget_additions(workspace, &changed_keys)?;
     let (mut scan, mut unversioned) = scan_all_entries(workspace, selection)?;
     let added_files = list_added_files(&workspace.state)?;
     let is_kept = |candidate: &mut Candidate| {
