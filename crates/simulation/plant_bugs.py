@@ -550,7 +550,7 @@ REVERTED_FIXES: dict[str, tuple[list[str], list[Edit]]] = {
         [
             (
                 "cluster/src/replication/catch_up.rs",
-                "self.pull_from_reachable_replicas(&view, &partitions).await;",
+                "self.pull_from_reachable_replicas(view, partitions).await;",
                 "",
             )
         ],
