@@ -17,7 +17,7 @@ A check walks the trie with the set of nodes of the path and of its sources. A s
 A replica gets the nodes with exclusions under the listed directory, and their hash names the rights there. Scans follow the files, and ask the filter where a run of equal paths ends.
 
 The fixed point also denies paths that no branch has filled, such as `main/old/old/secret` after a branch of `main` into `main/old`. Such a file would be a copy after one more merge, so that is the safe side.
-The same holds for a branch that is made into `main` after `main` was branched: the order of the mappings cannot exclude it, because imports and concurrent branches break that order. So [the later branch records it](later-branches.md).
+The same holds for a branch that is made into `main` after `main` was branched: the order of the mappings cannot exclude it, because imports and concurrent branches break that order. [Recording it](later-branches.md) leaked.
 
 ## Keys for workspaces
 

@@ -77,6 +77,7 @@ FIXED_BUGS = [
     "stale_edit_passes_after_saved_undo_and_move",
     "stale_edit_passes_after_undo_of_rename",
     "stale_edit_passes_after_undo_of_rename --move",
+    "access/merge_into_new_branch_at_other_site_discloses_denied_file",
     "access/policy_refusal_leaves_half_of_copied_branch",
     "access/refused_copied_branch_keeps_denials",
     "artist/revert_advised_by_sync_does_nothing",

@@ -46,8 +46,7 @@ impl ExclusionLayer {
         }
         // `pending` has nodes that are mixed, and whose parents and linking nodes are therefore too.
         let (mut parents, mut pending) = (vec![ROOT_INDEX; node_count], Vec::new());
-        let (trie_length, originals) = graph.split_copies();
-        for node in 0..trie_length as NodeIndex {
+        for node in 0..node_count as NodeIndex {
             let value = last_values[node as usize];
             layer.add_flag(node, if value.1 { IS_EXCLUDED } else { 0 });
             for child in graph.list_child_nodes(node) {
@@ -56,18 +55,8 @@ impl ExclusionLayer {
                 pending.extend((child_value.1 != value.1).then_some(node));
             }
         }
-        // The pairs of a link's target and its node, and of a child and the copy that has it.
+        // The pairs of a link's target and its node.
         let mut linked_nodes = Vec::new();
-        let copies = (trie_length as NodeIndex..).zip(originals);
-        for (copy, &original) in copies.clone() {
-            layer.add_flag(copy, layer.get_flags(original));
-        }
-        for (copy, _) in copies {
-            for child in graph.list_child_nodes(copy) {
-                linked_nodes.push((child, copy));
-                pending.extend((layer.get_flags(child) != layer.get_flags(copy)).then_some(copy));
-            }
-        }
         let has_exclusion = layer.has_flag(ROOT_INDEX, IS_EXCLUDED) || !pending.is_empty();
         for node in (0..node_count as NodeIndex).filter(|_| follows_links && has_exclusion) {
             for &link in graph.get_links(node).iter().filter(|_| !layer.has_flag(node, IS_EXCLUDED))

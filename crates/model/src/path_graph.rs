@@ -2,9 +2,6 @@
 //!
 //! A link points at every node that the source's path reaches, also through other links. So a walk
 //! that follows them finds all sources of a path, in any order of the links and with cycles.
-//!
-//! A mapping that omits a destination inside its source links to a copy of the source's node instead.
-//! Only the nodes down to that destination are copied, and the copies share all other children.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -18,8 +15,6 @@ const SOURCE_STEP_COUNT_MAX: usize = 100_000;
 /// Once all sources together have taken these steps, each has only `SOURCE_STEP_COUNT_MIN`.
 const TOTAL_STEP_COUNT_MAX: usize = 10_000_000;
 const SOURCE_STEP_COUNT_MIN: usize = 1024;
-/// Once the copies have this many nodes and edges, further mappings omit nothing.
-const COPY_SIZE_MAX: usize = 200_000;
 
 /// What the files in a directory inherit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,19 +48,11 @@ pub struct PathGraph {
     /// Only a graph of `PathGraphBuilder` has them.
     #[serde(skip)]
     destinations: HashMap<NodeIndex, Destination>,
-    /// For each of the last nodes, which are copies, the node of the trie whose value it has.
-    #[serde(skip)]
-    originals: Vec<NodeIndex>,
 }
 
 impl PathGraph {
     pub fn get_node_count(&self) -> usize {
         self.ends.len()
-    }
-
-    /// Returns the number of nodes that are no copies, and the original of each later node.
-    pub(crate) fn split_copies(&self) -> (usize, &[NodeIndex]) {
-        (self.get_node_count() - self.originals.len(), &self.originals)
     }
 
     pub(crate) fn estimate_bytes(&self) -> usize {
@@ -172,26 +159,18 @@ impl PathGraph {
 
 #[derive(Default)]
 struct BuilderNode<'a> {
-    /// For a copy, its original.
     parent: NodeIndex,
-    /// For a copy of a node that is not omitted, its original, whose links it has too.
-    link_owner: Option<NodeIndex>,
     children: BTreeMap<&'a str, NodeIndex>,
     /// Whether a layer may give it another value than its parent's.
     has_value: bool,
     links: BTreeSet<Link>,
 }
 
-struct BuilderMapping<'a> {
-    source: &'a str,
-    destination: NodeIndex,
-    omitted_paths: Vec<&'a str>,
-}
-
 /// Builds a graph in which each node follows its parent. Paths are folded, and have no final `/`.
 pub struct PathGraphBuilder<'a> {
     nodes: Vec<BuilderNode<'a>>,
-    mappings: Vec<BuilderMapping<'a>>,
+    /// Each source with the node of its destination.
+    mappings: Vec<(&'a str, NodeIndex)>,
 }
 
 impl Default for PathGraphBuilder<'_> {
@@ -220,68 +199,10 @@ impl<'a> PathGraphBuilder<'a> {
     }
 
     /// Makes the directory `destination` inherit the exclusions of `source`, and returns its node.
-    /// It does not inherit the links of `omitted_paths`, which are destinations below `source`.
-    pub fn add_mapping(
-        &mut self,
-        source: &'a str,
-        destination: &'a str,
-        omitted_paths: Vec<&'a str>,
-    ) -> NodeIndex {
-        let destination = self.insert_path(destination);
-        self.mappings.push(BuilderMapping { source, destination, omitted_paths });
-        destination
-    }
-
-    fn get_link_owner(&self, node: NodeIndex) -> NodeIndex {
-        self.nodes[node as usize].link_owner.unwrap_or(node)
-    }
-
-    /// Adds its size to `copy_size`.
-    fn copy_node(&mut self, original: NodeIndex, copy_size: &mut usize) -> NodeIndex {
-        let children = self.nodes[original as usize].children.clone();
-        *copy_size += 1 + children.len();
-        let (parent, link_owner) = (original, Some(original));
-        self.nodes.push(BuilderNode { parent, link_owner, children, ..BuilderNode::default() });
-        self.nodes.len() as NodeIndex - 1
-    }
-
-    /// Returns for each mapping that omits something the node of its source, and the copy of that.
-    fn copy_sources(&mut self) -> Vec<Option<[NodeIndex; 2]>> {
-        let (mappings, trie_length) = (std::mem::take(&mut self.mappings), self.nodes.len());
-        let (mut copies, mut copy_size) = (HashMap::new(), 0);
-        let mut copy_source = |source: &'a str, omitted_paths: &[&'a str]| {
-            let original = source.split('/').try_fold(ROOT_INDEX, |parent, name| {
-                self.nodes[parent as usize].children.get(name).copied()
-            })?;
-            let root =
-                (copy_size < COPY_SIZE_MAX).then(|| self.copy_node(original, &mut copy_size))?;
-            for path in omitted_paths {
-                let mut node = root;
-                for name in path[source.len() + 1..].split('/') {
-                    let mut child = self.nodes[node as usize].children[name];
-                    if (child as usize) < trie_length {
-                        child = self.copy_node(child, &mut copy_size);
-                        self.nodes[node as usize].children.insert(name, child);
-                    }
-                    node = child;
-                }
-                self.nodes[node as usize].link_owner = None;
-                if copy_size >= COPY_SIZE_MAX {
-                    break;
-                }
-            }
-            Some([original, root])
-        };
-        let mut results = Vec::new();
-        for BuilderMapping { source, omitted_paths, .. } in &mappings {
-            results.push(match omitted_paths.is_empty() {
-                true => None,
-                false => *(copies.entry((source, omitted_paths)))
-                    .or_insert_with(|| copy_source(source, omitted_paths)),
-            });
-        }
-        self.mappings = mappings;
-        results
+    pub fn add_mapping(&mut self, source: &'a str, destination: &'a str) -> NodeIndex {
+        let node = self.insert_path(destination);
+        self.mappings.push((source, node));
+        node
     }
 
     /// Returns the links for `source` under the present links, unless `step_count` exceeds
@@ -298,14 +219,13 @@ impl<'a> PathGraphBuilder<'a> {
             let mut known_nodes = HashSet::<_>::from_iter(nodes.iter().copied());
             let mut children = Vec::new();
             while let Some(index) = nodes.pop() {
-                let (node, link_owner) = (&self.nodes[index as usize], self.get_link_owner(index));
-                let node_links = &self.nodes[link_owner as usize].links;
-                *step_count += 1 + node_links.len();
+                let node = &self.nodes[index as usize];
+                *step_count += 1 + node.links.len();
                 if *step_count > step_count_max {
                     return None;
                 }
-                visit(link_owner);
-                for &link in node_links {
+                visit(index);
+                for &link in &node.links {
                     match link {
                         Link::Subtree(other) => {
                             nodes.extend(known_nodes.insert(other).then_some(other));
@@ -326,7 +246,6 @@ impl<'a> PathGraphBuilder<'a> {
 
     /// Adds links until every source has all of its own.
     fn resolve_mappings(&mut self) {
-        let copies = self.copy_sources();
         let mut value_nodes = Vec::<Option<NodeIndex>>::new();
         for (index, node) in (0..).zip(&self.nodes) {
             let inherited = value_nodes.get(node.parent as usize).copied().flatten();
@@ -334,26 +253,21 @@ impl<'a> PathGraphBuilder<'a> {
         }
         // By destination, the mappings whose sources pass through it.
         let mut dependents: HashMap<NodeIndex, BTreeSet<usize>> =
-            self.mappings.iter().map(|mapping| (mapping.destination, BTreeSet::new())).collect();
+            self.mappings.iter().map(|&(_, node)| (node, BTreeSet::new())).collect();
         let count = self.mappings.len();
         let (mut queue, mut is_queued) = (VecDeque::from_iter(0..count), vec![true; count]);
         let (mut step_counts, mut total_step_count) = (vec![0; count], 0);
         while let Some(index) = queue.pop_front() {
             is_queued[index] = false;
-            let BuilderMapping { source, destination, .. } = self.mappings[index];
-            let earlier_count = step_counts[index];
+            let ((source, destination), earlier_count) = (self.mappings[index], step_counts[index]);
             let step_count_max = match total_step_count < TOTAL_STEP_COUNT_MAX {
                 true => SOURCE_STEP_COUNT_MAX,
                 false => SOURCE_STEP_COUNT_MIN,
             };
             let steps = (&mut step_counts[index], step_count_max);
-            let mut links = self.resolve_source(source, &value_nodes, steps, |node| {
+            let links = self.resolve_source(source, &value_nodes, steps, |node| {
                 dependents.entry(node).and_modify(|indexes| _ = indexes.insert(index));
             });
-            if let (Some(links), Some([original, copy])) = (&mut links, copies[index]) {
-                links.remove(&Link::Subtree(original));
-                links.insert(Link::Subtree(copy));
-            }
             total_step_count += step_counts[index] - earlier_count;
             let known_links = &mut self.nodes[destination as usize].links;
             let known_count = known_links.len();
@@ -367,24 +281,16 @@ impl<'a> PathGraphBuilder<'a> {
     }
 
     pub fn build_graph(mut self) -> PathGraph {
-        let (mut graph, trie_length) = (PathGraph::default(), self.nodes.len());
         self.resolve_mappings();
-        for (index, node) in (0..).zip(&self.nodes) {
-            node.children.iter().for_each(|(name, &child)| graph.push_edge(name, child));
-            graph
-                .finish_node(self.nodes[self.get_link_owner(index) as usize].links.iter().copied());
+        let mut graph = PathGraph::default();
+        for node in self.nodes {
+            node.children.into_iter().for_each(|(name, child)| graph.push_edge(name, child));
+            graph.finish_node(node.links);
         }
         let recursive_nodes = graph.find_recursive_nodes();
-        for (mapping_index, mapping) in self.mappings.iter().enumerate() {
-            let is_recursive = recursive_nodes[mapping.destination as usize];
-            graph
-                .destinations
-                .insert(mapping.destination, Destination { mapping_index, is_recursive });
-        }
-        for (index, copy) in (0..).zip(&self.nodes).skip(trie_length) {
-            graph.originals.push(copy.parent);
-            let destination = copy.link_owner.and_then(|owner| graph.find_destination(owner));
-            graph.destinations.extend(destination.map(|destination| (index, destination)));
+        for (mapping_index, (_, node)) in self.mappings.into_iter().enumerate() {
+            let is_recursive = recursive_nodes[node as usize];
+            graph.destinations.insert(node, Destination { mapping_index, is_recursive });
         }
         graph
     }

@@ -2,7 +2,6 @@
 
 mod access_log;
 mod evaluation;
-mod omissions;
 mod records;
 mod revocations;
 mod rights;
@@ -10,7 +9,6 @@ mod rules;
 mod secret;
 
 pub use access_log::{AccessState, create_denial_records, list_last_edits};
-pub use omissions::{Omission, Renewal};
 pub use records::{TokenRecord, list_issued_tokens, record_token, save_record};
 pub use revocations::{RULES_AGE_MAX, Revocations, generate_edit_id, has_revocation};
 pub use rights::{Principal, find_common_prefix};

@@ -14,7 +14,6 @@ pub mod downloads;
 mod listing_filters;
 pub mod listings;
 pub mod locks;
-mod mapping_renewal;
 pub mod merges;
 pub mod past_listings;
 pub mod patterns;

@@ -24,7 +24,6 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use super::evaluation::{Cached, create_rule_cache};
-use super::omissions::Omission;
 use super::records::create_local_record;
 use super::rules::RuleSet;
 use super::{Principal, TokenId, generate_edit_id};
@@ -52,8 +51,6 @@ pub(super) struct EditContent {
     /// Attempts that can create no branch. Their records do not apply, whatever their numbers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failed_attempt_ids: Vec<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub omission: Option<Omission>,
 }
 
 /// The result of all edits that a node had at one time.
@@ -72,17 +69,16 @@ impl AccessState {
             records.clone().flat_map(|record| &record.content.failed_attempt_ids).collect();
         let mut mappings = Vec::new();
         for record in records.filter(|record| request_ids.insert(record.request_id.clone())) {
-            let EditContent { edits, attempt_id, omission, .. } = &record.content;
+            let EditContent { edits, attempt_id, .. } = &record.content;
             if attempt_id.as_ref().is_some_and(|id| failed_ids.contains(id)) {
                 continue;
             }
             for edit in edits {
-                rule_set.apply_edit(edit, attempt_id.is_some());
+                rule_set.apply_edit(edit);
                 if let AccessEdit::AddBranch(mapping) = edit {
                     mappings.push((mapping.clone(), attempt_id.clone()));
                 }
             }
-            omission.iter().for_each(|omission| rule_set.apply_omission(omission));
         }
         for (prefix, error) in rule_set.policies.compile_patterns() {
             tracing::error!(%error, prefix, "invalid policy");

@@ -9,14 +9,13 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use deltastore_model::api::{
-    AccessCheckReply, AccessDecision, Effect, Grant, Right, RuleDocument, covers_path,
-    fold_rule_path,
+    AccessCheckReply, AccessDecision, BranchMapping, Effect, Grant, Right, RuleDocument,
+    covers_path, fold_rule_path,
 };
 use deltastore_model::{ExclusionLayer, NodeIndex, PathFilter, PathGraph, PathGraphBuilder};
 use deltastore_store::cache::{CachedValue, MemoryCache, create_cache};
 
-use super::omissions::Omissions;
-use super::rules::{Directories, Rule, RuleSet};
+use super::rules::{Rule, RuleSet};
 
 /// For each of the three caches of one state of the rules.
 const CACHE_BYTES: usize = 128 << 20;
@@ -54,8 +53,6 @@ type DirectoryCache = MemoryCache<[u8; 32], Cached<Arc<DirectoryFilter>>>;
 pub(super) struct RuleFilters {
     pub read: PathFilter,
     pub write: PathFilter,
-    /// Like `read`, without the files that merely lack a grant.
-    pub undenied: PathFilter,
     pub has_read_denial: bool,
     pub byte_count: usize,
     /// Names the rules in the cache.
@@ -113,19 +110,13 @@ pub(super) struct RuleGraph {
 }
 
 impl RuleGraph {
-    pub fn new<'a>(
-        rules: &'a [Rule],
-        mappings: impl Iterator<Item = &'a Directories>,
-        omissions: &'a Omissions,
-    ) -> Self {
+    pub fn new<'a>(rules: &'a [Rule], mappings: impl Iterator<Item = [&'a str; 2]>) -> Self {
         let (mut builder, mut sources) =
             (PathGraphBuilder::default(), HashMap::<_, BTreeSet<_>>::new());
         let rule_nodes = rules.iter().map(|rule| builder.add_path(&rule.path)).collect();
-        let mut pair_count = 0;
-        for Directories { source, destination } in mappings {
-            let omitted = omissions.list_omitted(source, destination, &mut pair_count);
+        for [source, destination] in mappings {
             sources
-                .entry(builder.add_mapping(source, destination, omitted))
+                .entry(builder.add_mapping(source, destination))
                 .or_default()
                 .insert(source.into());
         }
@@ -169,7 +160,6 @@ impl RuleGraph {
             let filters = RuleFilters {
                 byte_count,
                 read: self.create_filter([denied.clone()].into_iter().chain(unreadable)),
-                undenied: self.create_filter([denied.clone()]),
                 has_read_denial: denied.has_exclusion(),
                 write: self.create_filter([denied, unwritable]),
                 key,
@@ -203,14 +193,14 @@ impl RuleGraph {
 }
 
 impl RuleSet {
-    /// Returns whether any rule denies the reading of a file in `directory`.
-    pub fn has_denial_in(&self, directory: &str) -> bool {
+    /// Returns whether any rule denies the reading of a file in the source of `mapping`.
+    pub fn has_denial_in(&self, mapping: &BranchMapping) -> bool {
         let is_read_denial =
             |rule: &Rule| rule.is_denial() && rule.document.rule.right == Right::Read;
         let rules = Vec::from_iter(self.list_rules().filter(|(_, rule)| is_read_denial(rule)));
         !rules.is_empty() && {
             let filters = self.get_graph().get_filters(&rules, false);
-            !filters.read.contains_all(&(fold_rule_path(directory) + "/"))
+            !filters.read.contains_all(&(fold_rule_path(&mapping.source) + "/"))
         }
     }
 

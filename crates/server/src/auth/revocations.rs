@@ -38,7 +38,7 @@ use super::access_log::{AccessLog, EditContent, list_acknowledged_edits, save_ed
 use super::records::{create_local_record, find_revocation_time, list_issued_tokens, save_record};
 use super::rights::parse_token_id;
 use super::secret::read_identity;
-use super::{ClusterSecret, Omission, Principal, TokenId};
+use super::{ClusterSecret, Principal, TokenId};
 
 const DIRECTORY: &str = "revocations/";
 /// How long a request waits for the first load after a start.
@@ -279,21 +279,6 @@ impl Revocations {
         failed_attempt_ids: Vec<String>,
     ) -> Result<FilePath> {
         let content = EditContent { failed_attempt_ids, ..Default::default() };
-        save_edits(node, author, &generate_edit_id(), content).await
-    }
-
-    /// Saves `omission`, and returns the path to announce.
-    pub async fn add_omission(
-        &self,
-        node: &Node,
-        author: &str,
-        (omission, attempt_id): (Omission, Option<&str>),
-    ) -> Result<FilePath> {
-        let content = EditContent {
-            omission: Some(omission),
-            attempt_id: attempt_id.map(Into::into),
-            ..Default::default()
-        };
         save_edits(node, author, &generate_edit_id(), content).await
     }
 

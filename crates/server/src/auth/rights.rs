@@ -186,14 +186,6 @@ impl Principal {
         self.rules.filters.has_read_denial
     }
 
-    /// Returns whether the rules deny the user every file under the folded `prefix`, and so also in each
-    /// branch of it.
-    pub fn is_denied_all(&self, prefix: &str) -> bool {
-        let mut all = PathRights::default();
-        all.set_value("", true);
-        !self.rules.filters.undenied.contains_any(&all, prefix)
-    }
-
     /// Returns whether `self` may read everything that `other`, of the same token, may. It can be false
     /// for any other change of the exclusions too.
     pub fn can_read_as(&self, other: &Self) -> bool {

@@ -10,7 +10,6 @@ use deltastore_model::api::{
 use deltastore_model::{ErrorCode, FilePath, Policies, Result};
 
 use super::evaluation::RuleGraph;
-use super::omissions::{Omission, Omissions};
 use super::rights::{check_name, check_right};
 
 const RULE_COUNT_MAX: usize = 10_000;
@@ -29,18 +28,9 @@ impl Rule {
 
 /// The folded directories of a mapping, without a final `/`.
 #[derive(PartialEq)]
-pub(super) struct Directories {
-    pub source: String,
-    pub destination: String,
-}
-
-/// One record of a mapping.
-pub(super) struct MappedBranch {
-    pub mapping: BranchMapping,
-    pub directories: Directories,
-    pub has_attempt: bool,
-    /// Only the first record of a destination has one.
-    pub omission: Option<Omission>,
+struct Directories {
+    source: String,
+    destination: String,
 }
 
 impl Directories {
@@ -58,11 +48,8 @@ pub struct RuleSet {
     rules: Vec<Rule>,
     /// Includes those of removed rules.
     known_rule_ids: HashSet<String>,
-    branches: Vec<MappedBranch>,
+    branches: Vec<(BranchMapping, Directories)>,
     pub policies: Policies,
-    /// Whether any `Omission` was applied. Without one, a save need not build `omissions`.
-    pub has_omission: bool,
-    omissions: OnceLock<Omissions>,
     graph: OnceLock<RuleGraph>,
 }
 
@@ -130,22 +117,9 @@ impl RuleSet {
         self.rules.iter().position(|rule| rule.document.id == id)
     }
 
-    /// Applies `omission` for as long as the present first mapping of its destination stays.
-    pub fn apply_omission(&mut self, omission: &Omission) {
-        (self.omissions, self.graph) = Default::default();
-        let mut branches = self.branches.iter_mut();
-        let first = branches.find(|branch| branch.directories.destination == omission.destination);
-        if let Some(MappedBranch { omission: known, .. }) = first
-            && known.as_ref().is_none_or(|known| known.exceptions.is_none())
-        {
-            (*known, self.has_omission) = (Some(omission.clone()), true);
-        }
-    }
-
-    /// Applies any edit, also one that a concurrent edit has outdated. With `has_attempt`, it is part of
-    /// an attempt to create a branch in a depot's log.
-    pub fn apply_edit(&mut self, edit: &AccessEdit, has_attempt: bool) {
-        (self.omissions, self.graph) = Default::default();
+    /// Applies any edit, also one that a concurrent edit has outdated.
+    pub fn apply_edit(&mut self, edit: &AccessEdit) {
+        self.graph.take();
         match edit {
             AccessEdit::AddMembers { group, users } => {
                 self.groups.entry(group.clone()).or_default().extend(users.iter().cloned());
@@ -156,15 +130,12 @@ impl RuleSet {
             }
             AccessEdit::AddRule { rule, before } => self.insert_rule(rule, before.as_deref()),
             AccessEdit::RemoveRule { id } => self.rules.retain(|rule| rule.document.id != *id),
-            AccessEdit::AddBranch(mapping) => self.branches.push(MappedBranch {
-                mapping: mapping.clone(),
-                directories: Directories::new(mapping),
-                has_attempt,
-                omission: None,
-            }),
+            AccessEdit::AddBranch(mapping) => {
+                self.branches.push((mapping.clone(), Directories::new(mapping)));
+            }
             AccessEdit::RemoveBranch(mapping) => {
                 let removed = Directories::new(mapping);
-                self.branches.retain(|branch| branch.directories != removed);
+                self.branches.retain(|(_, directories)| *directories != removed);
             }
             AccessEdit::SetPolicy { prefix, rules, unset } => {
                 self.policies.set_rules(prefix, rules, unset);
@@ -190,8 +161,7 @@ impl RuleSet {
     }
 
     pub fn to_document(&self) -> AccessReply {
-        let mut branches =
-            Vec::from_iter(self.branches.iter().map(|branch| branch.mapping.clone()));
+        let mut branches = Vec::from_iter(self.branches.iter().map(|(mapping, _)| mapping.clone()));
         branches.dedup();
         let rules = self.rules.iter().map(|rule| rule.document.clone()).collect();
         AccessReply { groups: self.groups.clone(), rules, branches, last_changes: Vec::new() }
@@ -199,11 +169,11 @@ impl RuleSet {
 
     pub fn has_branch(&self, mapping: &BranchMapping) -> bool {
         let expected = Directories::new(mapping);
-        self.branches.iter().any(|branch| branch.directories == expected)
+        self.branches.iter().any(|(_, directories)| *directories == expected)
     }
 
     pub fn is_last_branch(&self, mapping: &BranchMapping) -> bool {
-        self.branches.last().is_some_and(|last| last.mapping == *mapping)
+        self.branches.last().is_some_and(|(last, _)| last == mapping)
     }
 
     pub(super) fn list_groups(&self, user: &str) -> BTreeSet<String> {
@@ -229,13 +199,9 @@ impl RuleSet {
         self.list_rules().filter(matches_user).collect()
     }
 
-    pub fn get_omissions(&self) -> &Omissions {
-        self.omissions.get_or_init(|| Omissions::new(&self.branches))
-    }
-
     pub(super) fn get_graph(&self) -> &RuleGraph {
-        let mappings = self.branches.iter().map(|branch| &branch.directories);
-        self.graph.get_or_init(|| RuleGraph::new(&self.rules, mappings, self.get_omissions()))
+        let mappings = self.branches.iter().map(|(_, paths)| [&*paths.source, &paths.destination]);
+        self.graph.get_or_init(|| RuleGraph::new(&self.rules, mappings))
     }
 }
 

@@ -18,7 +18,6 @@ use jiff::Timestamp;
 
 use super::bases::{ResolvedBase, resolve_bases, verify_receipt};
 use super::disclosure::Viewer;
-use super::mapping_renewal::renew_mappings;
 use super::merges::resolve_merge;
 use super::shelves::save_shelf;
 use super::submit_rules::save_entries;
@@ -200,7 +199,6 @@ async fn commit_entries(
     lock_check: LockCheck,
     is_shelf: bool,
 ) -> Result<std::result::Result<SavedDocuments, ErrorReply>> {
-    renew_mappings(call, &entries).await?;
     if !is_shelf {
         let outcome = save_entries(call, (header, merge), directives, entries, lock_check).await?;
         return Ok(outcome.map(|saved| Box::new(saved.into_iter().map(describe_saved)) as _));

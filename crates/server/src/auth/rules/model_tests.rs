@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use deltastore_model::api::{
-    AccessEdit, BranchMapping, Effect, Grant, Right, Subject, covers_path,
-};
+use deltastore_model::api::{AccessEdit, Effect, Grant, Right, Subject, covers_path};
 use deltastore_model::{FilePath, PathPrefix, PathRange, PathSet};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -13,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use super::tests::{
     add_branch, add_rule, apply_grant, create_principal, create_rule_set, get_rights,
 };
-use crate::auth::{Omission, Principal, Renewal};
+use crate::auth::Principal;
 
 /// `a.b` sorts between the file `a` and the files in `a/`.
 const NAMES: [&str; 3] = ["a", "a.b", "b"];
@@ -174,137 +172,6 @@ fn rights_equal_those_of_a_naive_model_for_mappings_in_any_order() {
             }
             check_subtrees(&principal, &paths, has_cycle);
         }
-    }
-}
-
-/// Like `has_denied_source`. The mapping at each index skips the destinations in `omitted` at that index.
-fn has_inherited_denial(
-    edits: &[AccessEdit],
-    omitted: &[Vec<String>],
-    path: &str,
-    skipped: &[String],
-) -> bool {
-    find_effect(edits, Right::Read, path) == Some(Effect::Deny)
-        || edits.iter().zip(omitted).any(|(edit, own_omitted)| {
-            let AccessEdit::AddBranch(mapping) = edit else { return false };
-            let rest = path.strip_prefix(&format!("{}/", mapping.destination));
-            rest.filter(|_| !skipped.contains(&mapping.destination)).is_some_and(|rest| {
-                has_inherited_denial(
-                    edits,
-                    omitted,
-                    &format!("{}/{rest}", mapping.source),
-                    own_omitted,
-                )
-            })
-        })
-}
-
-#[test]
-fn rights_equal_those_of_a_naive_model_for_branches_that_omit_later_ones() {
-    let (paths, mut omission_count) = (list_paths(4), 0);
-    for seed in 0..1000 {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let mut edits = Vec::from_iter((0..rng.random_range(1..5)).map(|_| {
-            let effect = *[Effect::Grant, Effect::Deny, Effect::Deny].choose(rng).unwrap();
-            let depot = *["a/", "a/", ""].choose(rng).unwrap();
-            add_rule(effect, Right::Read, &format!("{depot}{}", create_path(rng, 1)))
-        }));
-        let (mut rule_set, mut omitted) = (create_rule_set(&edits), vec![Vec::new(); edits.len()]);
-        let mut mappings = Vec::<BranchMapping>::new();
-        for _ in 0..6 {
-            // Each mapping leads to the next depot, so there is no cycle.
-            let index = rng.random_range(0..2);
-            let [source, destination] = [(NAMES[index], 0.3), (NAMES[index + 1], 0.75)].map(
-                |(name, probability)| match rng.random_bool(probability) {
-                    true => format!("{name}/{}", create_path(rng, 2)),
-                    false => name.into(),
-                },
-            );
-            let new = BranchMapping { source, destination };
-            // A repeated mapping ends its omissions.
-            let repeated = mappings.choose(rng).filter(|_| rng.random_ratio(1, 10)).cloned();
-            let mapping = repeated.unwrap_or(new);
-            let BranchMapping { source, destination } = &mapping;
-            let edit = add_branch(source, destination);
-            rule_set.apply_edit(&edit, true);
-            if mappings.iter().all(|other| other.destination != *destination)
-                && rng.random_ratio(3, 4)
-            {
-                let exceptions = BTreeSet::from([create_path(rng, 2)]);
-                for (older, omitted) in edits.iter().zip(&mut omitted) {
-                    if let AccessEdit::AddBranch(older) = older
-                        && destination.starts_with(&format!("{}/", older.source))
-                        && !exceptions.contains(&older.destination)
-                    {
-                        omitted.push(destination.clone());
-                    }
-                }
-                for exceptions in [None, Some(exceptions)] {
-                    rule_set
-                        .apply_omission(&Omission { destination: destination.clone(), exceptions });
-                }
-            }
-            mappings.push(mapping);
-            edits.push(edit);
-            omitted.push(Vec::new());
-        }
-        // Each record of a repeated mapping omits only what its last one does.
-        let last_omitted =
-            Vec::from_iter(edits.iter().map(|edit| {
-                omitted[edits.iter().rposition(|other| other == edit).unwrap()].clone()
-            }));
-        let principal = create_principal(&rule_set, false, &[""]);
-        let list_renewed = |paths: &[String]| {
-            let directories = paths.iter().filter_map(|path| Some(&path[..=path.rfind('/')?]));
-            let renewals = rule_set.get_omissions().list_renewals(directories.collect()).unwrap();
-            BTreeSet::from_iter(renewals.into_iter().map(
-                |Renewal { mapping, later_destination }| {
-                    (mapping.source, mapping.destination, later_destination)
-                },
-            ))
-        };
-        let mut all_renewed = BTreeSet::new();
-        for path in &paths {
-            let renewed = list_renewed(std::slice::from_ref(path));
-            let is_denied = has_inherited_denial(&edits, &last_omitted, path, &[]);
-            assert_eq!(get_rights(&principal, path).0, !is_denied, "seed={seed} {path} {edits:?}");
-            if is_denied != has_denied_source(&edits, path) {
-                omission_count += 1;
-                // A save of the path ends every omission that makes it readable.
-                let mut remaining = last_omitted.clone();
-                for (source, destination, _) in &renewed {
-                    let edit = add_branch(source, destination);
-                    let lists =
-                        edits.iter().zip(&mut remaining).filter(|(other, _)| **other == edit);
-                    lists.for_each(|(_, list)| list.clear());
-                }
-                assert!(has_inherited_denial(&edits, &remaining, path, &[]), "seed={seed} {path}");
-            }
-            all_renewed.extend(renewed);
-        }
-        assert_eq!(list_renewed(&paths), all_renewed, "seed={seed}");
-        check_subtrees(&principal, &paths, false);
-    }
-    assert!(omission_count > 100, "{omission_count}");
-}
-
-#[test]
-fn older_branches_of_one_source_share_the_nodes_of_their_omission() {
-    let mut edits = vec![add_rule(Effect::Deny, Right::Read, "game/vendor/sdk")];
-    edits.extend((0..3500).map(|index| add_branch("game/main", &format!("game/task/{index}"))));
-    edits.push(add_branch("game/vendor/sdk", "game/main/libraries/sdk"));
-    let mut rule_set = create_rule_set(&edits);
-    let grant = Grant { user: "kim".into(), ..Grant::default() };
-    let initial_bytes = rule_set.evaluate_rules(&grant).filters.byte_count;
-    let exists = |_: &str, destination: &str| destination != "game/task/7";
-    rule_set.apply_omission(
-        &rule_set.get_omissions().create_omission("game/main/libraries/sdk", exists),
-    );
-    assert!(rule_set.evaluate_rules(&grant).filters.byte_count <= initial_bytes + 3);
-    let principal = create_principal(&rule_set, false, &[""]);
-    for (index, expected) in [(0, true), (7, false), (3499, true)] {
-        let prefix = PathPrefix::parse(&format!("game/task/{index}/")).unwrap();
-        assert_eq!(principal.can_read_all(&prefix), expected, "{index}");
     }
 }
 

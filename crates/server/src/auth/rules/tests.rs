@@ -25,7 +25,7 @@ pub fn create_rule_set(edits: &[AccessEdit]) -> RuleSet {
     let mut rule_set = RuleSet::default();
     for edit in edits {
         rule_set.check_edit(edit).unwrap();
-        rule_set.apply_edit(edit, true);
+        rule_set.apply_edit(edit);
     }
     rule_set
 }
@@ -164,7 +164,7 @@ fn equal_rule_is_moved_and_a_missing_anchor_allows_least() {
     let rules = ["a", "b", "c"].map(|path| create_rule(Effect::Grant, Right::Read, path));
     let mut rule_set = RuleSet::default();
     let mut insert = |rule: &AccessRule, before: Option<String>| {
-        rule_set.apply_edit(&AccessEdit::AddRule { rule: rule.clone(), before }, false);
+        rule_set.apply_edit(&AccessEdit::AddRule { rule: rule.clone(), before });
         String::from_iter(rule_set.rules.iter().map(|rule| &*rule.path))
     };
     rules.iter().for_each(|rule| _ = insert(rule, None));
