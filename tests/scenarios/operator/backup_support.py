@@ -14,6 +14,16 @@ def flip_bit(backup_directory, marker):
     log_path.write_bytes(log_bytes)
 
 
+def restore_damaged_backup(cluster, backup_directory, statuses=(0, 1)):
+    """Restores `backup_directory` into the emptied `cluster`. Prints the output, and returns stdout."""
+    cluster.reset_cluster()
+    arguments = ("backup", "restore", backup_directory, "--allow-damage")
+    result = cluster.run_command(*arguments, statuses=statuses)
+    print(result.stdout, result.stderr)
+    cluster.wait_until_healthy()
+    return result.stdout
+
+
 def read_tagged_file(cluster, tag_name, name):
     """Returns the content of the file `name` in a clone of `tag_name`, or the error of `clone`."""
     workspace = cluster.root / "tag-clone"

@@ -3,7 +3,7 @@
 The control flips no bit.
 """
 
-from backup_support import flip_bit
+from backup_support import flip_bit, restore_damaged_backup
 from harness import read_tree
 from operator_support import IS_CONTROL, Cluster, run_script
 
@@ -21,11 +21,7 @@ def check_promise():
         cluster.run_command("backup", "create", backup_directory)
         if not IS_CONTROL:
             flip_bit(backup_directory, MARKER.encode())
-        cluster.reset_cluster()
-        cluster.run_command(
-            "backup", "restore", backup_directory, "--allow-damage", statuses=(0, 1)
-        )
-        cluster.wait_until_healthy()
+        restore_damaged_backup(cluster, backup_directory)
         cluster.run_command("clone", "port/main", "port")
         merge = cluster.run_command("merge", "game/main", cwd=cluster.root / "port", statuses=None)
         print(f"`merge` exited with {merge.returncode}: {merge.stdout}{merge.stderr}")

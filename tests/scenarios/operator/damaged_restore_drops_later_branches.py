@@ -4,7 +4,7 @@ Trigger: one bit of the backup is flipped in the record of `game/docs/note.txt`,
 `branch create game/main game/release`. The control flips no bit.
 """
 
-from backup_support import flip_bit
+from backup_support import flip_bit, restore_damaged_backup
 from harness import read_tree, write_file
 from operator_support import IS_CONTROL, Cluster, run_script
 
@@ -35,12 +35,7 @@ def check_promise():
         cluster.run_command("backup", "create", backup_directory)
         if not IS_CONTROL:
             flip_bit(backup_directory, MARKER)
-        cluster.reset_cluster()
-        restore = cluster.run_command(
-            "backup", "restore", backup_directory, "--allow-damage", statuses=(0, 1)
-        )
-        print(restore.stdout)
-        cluster.wait_until_healthy()
+        restore_damaged_backup(cluster, backup_directory)
 
         clone = cluster.run_command("clone", "game/release", "new-release", statuses=None)
         expected, actual = read_tree(release), read_tree(cluster.root / "new-release")

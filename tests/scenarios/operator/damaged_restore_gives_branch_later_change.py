@@ -4,6 +4,7 @@ Trigger: changes 2 to 5 each add a file, and `game/release` is branched from cha
 the log entries that number changes 2 and 4; every change record is intact. The control damages only the first.
 """
 
+from backup_support import restore_damaged_backup
 from harness import read_tree
 from operator_support import IS_CONTROL, Cluster, require, run_script
 
@@ -30,14 +31,9 @@ def check_promise():
         cluster.run_command("backup", "create", backup_directory)
         for number in [2] if IS_CONTROL else [2, 4]:
             damage_log_entry(backup_directory, change_ids[number])
-        cluster.reset_cluster()
-        restore = cluster.run_command(
-            "backup", "restore", backup_directory, "--allow-damage", statuses=(1,)
-        )
-        print(restore.stdout)
-        if "game/release" in restore.stdout:
+        output = restore_damaged_backup(cluster, backup_directory, statuses=(1,))
+        if "game/release" in output:
             return True
-        cluster.wait_until_healthy()
         cluster.run_command("clone", "game/release", "after")
         expected, actual = (sorted(read_tree(cluster.root / name)) for name in ("before", "after"))
         print(f"expected: {expected}\nactual: {actual}")

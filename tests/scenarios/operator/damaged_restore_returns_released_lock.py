@@ -4,7 +4,7 @@ The lock returns to the user who had released it, and its holder at the backup l
 entries are intact. Neither the output nor backup.md mentions locks. The control flips no bit.
 """
 
-from backup_support import flip_bit
+from backup_support import flip_bit, restore_damaged_backup
 from operator_support import IS_CONTROL, Cluster, run_script
 
 MARKER = "Message of the damaged record"
@@ -33,11 +33,7 @@ def check_promise():
         cluster.run_command("backup", "create", backup_directory)
         if not IS_CONTROL:
             flip_bit(backup_directory, MARKER.encode())
-        cluster.reset_cluster()
-        cluster.run_command(
-            "backup", "restore", backup_directory, "--allow-damage", statuses=(0, 1)
-        )
-        cluster.wait_until_healthy()
+        restore_damaged_backup(cluster, backup_directory)
         locks = cluster.send_request("GET", "/v1/locks?prefix=game/")[1]["locks"]
         holders = [lock["user"] for lock in locks]
         print(f"expected: ['bob']\nactual: {holders}")

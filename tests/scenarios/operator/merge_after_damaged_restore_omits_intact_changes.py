@@ -7,7 +7,7 @@ a recorded merge. `--late-damage` saves that file after `branch create`. `--cont
 
 import sys
 
-from backup_support import flip_bit
+from backup_support import flip_bit, restore_damaged_backup
 from harness import read_tree, write_file
 from operator_support import IS_CONTROL, Cluster, run_script
 
@@ -51,11 +51,7 @@ def check_promise():
         cluster.run_command("backup", "create", backup_directory)
         if not IS_CONTROL:
             flip_bit(backup_directory, MARKER)
-        cluster.reset_cluster()
-        cluster.run_command(
-            "backup", "restore", backup_directory, "--allow-damage", statuses=(0, 1)
-        )
-        cluster.wait_until_healthy()
+        restore_damaged_backup(cluster, backup_directory)
 
         trees = []
         for source, destination in (("main", "release"), ("release", "main")):

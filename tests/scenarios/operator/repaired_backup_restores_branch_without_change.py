@@ -4,7 +4,7 @@ Trigger: the record of an edit in `game/release` was once damaged and repaired, 
 Then one bit is flipped in the record of an unrelated, earlier file. The control omits the first damage.
 """
 
-from backup_support import flip_bit
+from backup_support import flip_bit, restore_damaged_backup
 from harness import read_tree, write_file
 from operator_support import IS_CONTROL, Cluster, run_script
 
@@ -37,12 +37,7 @@ def check_promise():
         cluster.run_command("backup", "create", backup_directory, "--repair")
         cluster.run_command("backup", "verify", backup_directory)
         flip_bit(backup_directory, UNRELATED_MARKER.encode())
-        cluster.reset_cluster()
-        restore = cluster.run_command(
-            "backup", "restore", backup_directory, "--allow-damage", statuses=(1,)
-        )
-        print(restore.stdout)
-        cluster.wait_until_healthy()
+        restore_damaged_backup(cluster, backup_directory, statuses=(1,))
         holds = True
         for branch in ("release", "hotfix"):
             cluster.run_command("clone", f"game/{branch}", f"new-{branch}", statuses=None)

@@ -6,7 +6,7 @@ Trigger: one bit is flipped in the records of each of two unrelated branches, on
 The restore must either keep the branch's tree, or drop the branch and name it.
 """
 
-from backup_support import flip_bit
+from backup_support import flip_bit, restore_damaged_backup
 from harness import read_tree, write_file
 from operator_support import IS_CONTROL, Cluster, run_script
 
@@ -41,16 +41,11 @@ def check_promise():
         cluster.run_command("backup", "create", backup_directory)
         for marker in MARKERS[: 1 if IS_CONTROL else 2]:
             flip_bit(backup_directory, marker)
-        cluster.reset_cluster()
-        restore = cluster.run_command(
-            "backup", "restore", backup_directory, "--allow-damage", statuses=(0, 1)
-        )
-        print(restore.stdout, restore.stderr)
-        cluster.wait_until_healthy()
+        output = restore_damaged_backup(cluster, backup_directory)
         clone = cluster.run_command("clone", "game/release", "new-release", statuses=None)
         expected, actual = read_tree(release), read_tree(cluster.root / "new-release")
         print(f"expected: {expected}\nactual: {actual} (`clone` exited with {clone.returncode})")
-        is_dropped = 'Dropped branch="game/release"' in restore.stdout and not actual
+        is_dropped = 'Dropped branch="game/release"' in output and not actual
         return actual == expected or (is_dropped and not IS_CONTROL)
 
 
