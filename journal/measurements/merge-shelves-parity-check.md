@@ -42,7 +42,7 @@ In the busy depot, 14 writers saved pairs of files. Each paged listing and each 
 | wrong answer | Blender's Save Version omitted UDIM tiles, frames of sequences and painted images, and reported success. | fixed |
 | medium | Save Version overwrote what `unshelve` had written under the open scene. | fixed |
 | medium | A killed `merge --abort` forgot the merge and kept its files. | fixed |
-| medium | A killed `unshelve` with a rename could not be repeated. | fixed, except for a [known issue](../../docs/known-issues.md) |
+| medium | A killed `unshelve` with a rename could not be repeated. | fixed, except for a [known issue](../../README.md#known-issues) |
 | low | A killed `merge` kept a change of case; `--dry-run` ignored locks; `resolve` accepted markers; `show -p` failed for a denied source; `--loaded` failed after `switch`. | fixed |
 | low | `save PATH` silently repaired nothing if the lost version was no head. | It warns. |
 | low | `parity_lag_ms` stayed at the uptime, up to 437 s, under saves and purges. | The author fixed two causes; this was not checked again. |

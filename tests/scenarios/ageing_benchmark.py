@@ -37,6 +37,8 @@ FILE_COUNT, BATCH_LENGTH, THREAD_COUNT, REPEAT_COUNT = 1000, 10_000, 16, 3
 SIZE_FACTOR = 10
 # Allows for background work, and for searches that are logarithmic in the history.
 GROWTH_MARGIN = 3
+# Without this bound, a lookup that became linear would raise every limit by as much.
+LOOKUP_FACTOR_MAX = 3
 # Less work than this counts as this much.
 READ_COUNT_MIN = 50
 CACHE_KEYS = ["catalog_cache_bytes", "content_index_cache_bytes", "version_cache_bytes"]
@@ -295,7 +297,8 @@ def main():
         (large_count, large_ms), _ = large_results[name, node]
         # Each lookup reads every run of an index, and their number is logarithmic in its size.
         lookup_factor = large_results["heads", node][0][0] / small_results["heads", node][0][0]
-        growth_max = max(lookup_factor, 1) * GROWTH_MARGIN * SIZE_FACTOR**may_grow
+        lookup_factor = min(max(lookup_factor, 1), LOOKUP_FACTOR_MAX)
+        growth_max = lookup_factor * GROWTH_MARGIN * SIZE_FACTOR**may_grow
         count_max = max(small_count, READ_COUNT_MIN) * growth_max
         verdict = "grows too fast" if large_count > count_max else ""
         failure_count += bool(verdict)

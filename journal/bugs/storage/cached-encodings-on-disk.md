@@ -7,7 +7,7 @@
 - **Cost.** A large delta displaces more of the cache. One that does not fit is computed again for a later download. Downloads in progress take disk outside the setting, but leave the reserve.
 - **Tests.** `test_cached_encodings_are_within_content_cache_bytes`, `encoding_above_the_cache_capacity_is_kept_only_during_its_download` and `download_expires_only_without_reads`.
 
-So abandoned downloads are bounded by those 75 s and by the reserve, and make a node count as full for at most that long. Evicting the least recently read beyond half of the free space was tried and undone: tester 22 showed that 16 live downloads then evicted each other, and wrote three times the bytes. A holder cannot tell a slow reader from one that has gone. Tester 25 showed that a large save got 507 meanwhile.
+So abandoned downloads are bounded by those 75 s and by the reserve, and make a node count as full for at most that long. Evicting the least recently read beyond half of the free space was tried and undone: a model tester showed that 16 live downloads then evicted each other, and wrote three times the bytes. A holder cannot tell a slow reader from one that has gone. Tester 25 showed that a large save got 507 meanwhile.
 
 These files are now derived data of the data volume: they count as free, and a write that lacks space evicts the least recently read. An export adds them to its reserve, so downloads never evict each other, and those that spill to a content disk leave at least their own size free there. An evicted download is computed again. The test is `abandoned_downloads_refuse_saves`.
 
