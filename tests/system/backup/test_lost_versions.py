@@ -14,6 +14,7 @@ EARLY_ORIGIN = {"author": "carl", "time": "2020-01-01T00:00:00Z"}
 EARLIER_BASE_COUNT_MAX = 64
 # A retained file whose version has no answer within this time waits for the next command.
 SHORT_LOOKUP_TIMEOUT_S = 3
+ATTEMPT_COUNT_MAX = 10
 
 
 @asynccontextmanager
@@ -182,7 +183,7 @@ async def test_offline_rm_keeps_the_only_copy_of_a_lost_version(tmp_path, comman
         cluster.restart_nodes(cluster.nodes)
         await cluster.wait_until_converged()
         expected_status = 3 if command == ("sync",) else 0
-        while True:
+        for _ in range(ATTEMPT_COUNT_MAX):
             deadline_s = time.monotonic() + SHORT_LOOKUP_TIMEOUT_S
             report = await run_cli(admin, *command, cwd=workspace, expected_status=expected_status)
             is_settled = report["locks"]["warnings"] and len(list_retained_files()) == 1
