@@ -34,3 +34,4 @@ The rebuild takes 20 times the reads, which is within it, but more than the look
 - **A purge** at the rebuilt node took eight times the reads, but no more CPU time than at the live one. That was not traced; a background scan may have been counted.
 
 Counting bytes was tried first. An uncached lookup reads index blocks that grow with their run, so nearly every request seemed to grow 3.5 times. The margin for lookups was added after the run above, whose verdicts were computed again from its table.
+Three rows pass only by that margin: the early tree (4.0 times the reads), the creation of a branch (3.1) and the idle second (6.5, with 49 times the CPU time). The last is not explained.

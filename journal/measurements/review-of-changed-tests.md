@@ -28,6 +28,39 @@ A model that had written none of these tests compared each with its earlier form
 No save was refused as stale in over 150 random histories, nor in two runs of the independent check with 19,718 versions. The product's check is unchanged, so it misses no more stale edits.
 Both runs failed only `check_parity`: after an erasure or rollback, the lag at that site was up to 163 s.
 
+## Changed tests since 76a75753
+
+Another model, which had also written none of them, read these changes. It ran the Python tests only.
+
+| test | change | verdict |
+|---|---|---|
+| `test_later_branches.py` | Rewritten for a fix that was then undone. | It equals its earlier form again. |
+| `test_branch_that_its_failed_node_never_created_maps_no_denial` | It is no expected failure, and waits for the denial to end. | As strict as the manual, which gives no time. A new test shows that a real branch keeps its mapping. |
+| `test_lock_on_a_denied_path_blocks_no_other_release` | The holder releases that lock too. | Stricter, and another user gets 403. But no test reaches `drop_denied_releases` any more. |
+| `test_waiting_request_returns_nothing_of_a_branch_that_is_created_meanwhile` | It repeats an empty reply after a full wait. | As strict: any change in a reply fails it, as does a request that outlasts the branch without 403. |
+| `test_offline_rm_keeps_the_only_copy_of_a_lost_version` | It repeats a command that took over 3 s. | **Corrected.** The loop had no bound, so a lookup that never ends would have hung the test. It now has ten attempts. |
+| `release_fails_during_site_outage` | Site c stopped after the save, behind a cut link to a1. | **Restored**, with `checks_predecessors = false`. The set-up needed a1 to lead, but a slow node is demoted. With another leader and 3 s before the stop, it failed. |
+| four tests in `workspace::numbers` | Their cluster has that setting. | As strict. The assertions are the same, and a site that fails after a save's search gives the same state. |
+| `blocked_changes.rs` | The leader's search is blocked until site c is cut off. | As strict. Both expected failures remain, and the earlier set-up is now a test of the refusal. |
+| `changes_with_many_absent_predecessors_are_numbered_soon` | It blocks the leader's searches instead of site c. | As strict for its subject: the same 38,400 ids in the same 20 s. Site c no longer catches up in that time. |
+| `largest_requests_of_two_users_leave_memory_for_the_retry_of_a_large_change` | It replaces an expected failure. | **Weaker**: that demanded the first attempt, and this one the third. It adds users who keep replacing their requests. The manual promises only the retry, and two 503s remain. |
+| `callers_share_only_a_result_that_began_after_them` | Waiters share a failure too. | As strict for the new rule. Each error now names its run, so none is older than its caller. |
+| `add_node_during_blocked_move` | Its precondition accepts a ready learner. | As strict: a joiner with enough space becomes a ready replica, and fails it. |
+| `lost_records_take_the_numbers_that_no_intact_one_explains` | The end is a pair of bounds. | As strict, with the same results. |
+| `a_stale_edit_over_an_undo_is_refused_with_conflict_markers_or_without_the_cache` | It removes `unsaved/`. | As strict, since the text has moved there. |
+| the workspace model's check of undone lines | A file with several names is exempt only if one of them lacks the line. | Stricter. The split of `cluster.rs` changes no check. |
+| the scenarios of imported lines | They use `check_git_merges`. | Stricter: a refusal fails them, and they compare contents with git's. `imported_branch_cannot_be_merged` keeps both directions. The new one about submodules accepts a refusal. |
+| `save_skips_edited_unshelved_file` | It follows the command that a refusal names. | Stricter: every file must be stored. |
+| `tests/independent`, `busy_depot.rs`, `confirmations.rs`, `retry_save`, the random histories | The restorations above. | Stricter. No check or exemption was loosened. |
+| the simulation's client | It runs each request with `RequestTimer`, as the server does. | As strict: the checker's timeout is the same. |
+| the scenarios with a wrong clock | They use `create_clock_wrapper`. | As strict, with the same offsets. |
+| expected failures that became tests | Only their marks were removed. | Stricter. The one in `test_git_import.py` needs 0.3.0, and was not run here. |
+| `ageing_benchmark.py` | After its first run, each limit was multiplied by the growth of one lookup. | **Corrected.** Linear lookups would have raised every limit tenfold, so that factor is now at most 3, which changes no verdict. See [what it excuses](ageing.md). |
+
+At a load average of over 100, the new system tests that looked racy passed six times each, and the new scenarios and tests of upgrades and of the web page that were run passed three times.
+Two new tests have a weakness. `test_rm_keeps_the_last_copy_of_a_lost_content_that_no_node_has_noticed` is an expected failure that is not strict, so it never fails.
+`test_unread_replies_of_one_token_take_a_bounded_share_of_the_memory` must end within the 60 s after which a proxy drops an unread reply.
+
 ## Tests that failed at random
 
 | symptom | cause | change |
