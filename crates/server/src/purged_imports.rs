@@ -15,6 +15,7 @@ use deltastore_model::{
     Result, StorageKey, hash_import_prefix,
 };
 use deltastore_store::ChangeFilter;
+use deltastore_system::Flights;
 use tokio::sync::Mutex;
 use tokio::time::{Duration, Instant};
 
@@ -54,7 +55,11 @@ struct State {
 }
 
 #[derive(Default)]
-pub struct PurgedImports(Mutex<State>);
+pub struct PurgedImports {
+    state: Mutex<State>,
+    /// Concurrent requests share the steps of one of them, and so also its failure.
+    searches: Flights<(), Option<Result<()>>>,
+}
 
 /// Returns the first change under `prefix` up to `last_number`, and its first version there.
 pub async fn find_first_entry(
@@ -206,11 +211,17 @@ impl PurgedImports {
         commits: &[String],
     ) -> Result<Option<BTreeMap<ContentHash, u64>>> {
         let (start_time, purged_ids) = (Instant::now(), node.list_purged_contents());
-        let mut state = self.0.lock().await;
-        while state.run_step(node, &purged_ids).await? {
-            if start_time.elapsed() > SEARCH_DURATION_MAX {
-                return Ok(None);
-            }
+        let search = async {
+            let mut state = self.state.lock().await;
+            while state.run_step(node, &purged_ids).await?
+                && start_time.elapsed() <= SEARCH_DURATION_MAX
+            {}
+            Ok(())
+        };
+        self.searches.run_or_join((), search, |_| true).await?;
+        let state = self.state.lock().await;
+        if !purged_ids.is_subset(&state.searched_ids) {
+            return Ok(None);
         }
         let sizes = commits.iter().filter_map(|commit| state.sizes.get(commit)).flatten();
         let sizes = sizes.filter(|(id, _)| purged_ids.contains(id));

@@ -421,6 +421,22 @@ async def test_repository_purges_need_the_import_right_and_cover_every_page_of_t
         reply.check_error(403, "forbidden")
 
 
+async def test_concurrent_requests_for_repository_purges_fail_together():
+    async with open_dev(sites=3) as cluster:
+        admin = cluster.nodes[0].client
+        await admin.save_file("game/key", SECRET)
+        await run_cli(admin, "purge", "game/key", "--yes")
+        await wait_until_erased(cluster, 1)
+        cluster.kill_nodes(cluster.nodes[1:])
+        # Each search waits 4 s for the other sites, so in series the last would end after 256 s.
+        request = ("POST", "/v1/purges/repository", b'{"commits": ["abc"]}')
+        replies = await asyncio.gather(
+            *(admin.send_once(*request, timeout_s=60) for _ in range(64))
+        )
+        assert {reply.status for reply in replies} == {503}
+        assert any(b"may have purged versions" in reply.body for reply in replies)
+
+
 async def test_preview_names_the_sites_that_may_have_more_versions():
     async with open_dev(sites=3) as cluster:
         admin = cluster.nodes[0].client
