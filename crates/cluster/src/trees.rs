@@ -111,6 +111,20 @@ impl Request for ListIrregularFiles {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct FindLiveFile(pub String, pub ChangeNumber, pub PathSet);
+
+impl Request for FindLiveFile {
+    type Handler = Trees;
+    type Reply = Option<String>;
+
+    async fn serve(self, trees: &Arc<Trees>, _: &Arc<View>) -> Outcome<Self::Reply> {
+        let Self(depot, number, paths) = self;
+        let find = move |catalog: &Catalog| catalog.find_live_file(&depot, number, &paths);
+        trees.catalog.run_job(false, find).await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SearchChanges(pub ChangeFilter);
 
 impl Request for SearchChanges {

@@ -175,6 +175,28 @@ async def test_tags_and_branches_store_only_their_differences() -> None:
         assert (await get_json(client, "status"))["content_bytes"] == sizes[2]
 
 
+async def test_tag_beside_many_deleted_files_does_not_read_its_tree() -> None:
+    async with open_dev() as cluster:
+        client = cluster.nodes[0].client
+        entries = [{"path": f"game/old/{index}", "source": "deletion"} for index in range(5000)]
+        (await send_json(client, "POST", "/v1/changes", entries=entries)).get_json(201)
+        version = await client.save_file("game/readme", b"x")
+        listed = {"prefix": "game/", "number": 1, "entries": [get_reference(version)]}
+        for name, body in (("whole", {"prefix": "game/"}), ("listed", listed)):
+            tag = (await send_json(client, "PUT", f"/v1/tags/{name}", **body)).get_json(201)
+            # Only a tag that has read all files has their count.
+            assert tag["entry_count"] == 0
+            reply = await get_json(client, "tags", name)
+            assert [entry["id"] for entry in reply["entries"]] == [version["id"]]
+        for body in ({"prefix": "game/old/"}, {"prefix": "game/", "removed": ["game/README"]}):
+            reply = await send_json(client, "PUT", "/v1/tags/empty", **body)
+            assert "would have no file" in reply.get_json(400)["message"]
+
+        heads = [await client.save_file("game/scene", content) for content in (b"1", b"2")]
+        reply = await send_json(client, "PUT", "/v1/tags/conflict", prefix="game/")
+        assert heads[0]["path"] in reply.get_json(409)["message"]
+
+
 async def test_listing_of_several_depots_at_a_time_follows_the_numbers(cluster):
     client = cluster.nodes[0].client
     for path, year in (("past-a/old", 2001), ("past-b/new", 2003), ("past-c/old", 2001)):

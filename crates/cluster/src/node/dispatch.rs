@@ -54,7 +54,7 @@ use crate::slowness::AnnounceSlowness;
 use crate::status::GetStatus;
 use crate::terms::{AnnounceTerm, GetTerm};
 use crate::trees::{
-    CompareTrees, CountRestamps, FindChangesById, FindSharedNumber, GetTreeDigests,
+    CompareTrees, CountRestamps, FindChangesById, FindLiveFile, FindSharedNumber, GetTreeDigests,
     GetUnlistedTime, HasUnnumbered, ListChangeVersions, ListIrregularFiles, SearchChanges,
     SelectNumbered,
 };
@@ -201,6 +201,7 @@ define_request_kinds! {
     134 => GetStamp at replicator,
     135 => ListIrregularFiles at trees,
     136 => CoverChanges at catalog_reader,
+    137 => FindLiveFile at trees,
     157 => SelectUnknownChanges at catalog_reader,
     210 => GetSingleHeads at catalog_reader,
     211 => CacheVersions at catalog_reader,

@@ -17,8 +17,8 @@ use super::Node;
 use crate::api::{FeedPage, ListPage, ListRequest};
 use crate::rpc::{REQUEST_TIMEOUT, run_until};
 use crate::trees::{
-    CompareTrees, FindSharedNumber, GetUnlistedTime, ListChangeVersions, ListIrregularFiles,
-    SearchChanges, SelectNumbered,
+    CompareTrees, FindLiveFile, FindSharedNumber, GetUnlistedTime, ListChangeVersions,
+    ListIrregularFiles, SearchChanges, SelectNumbered,
 };
 
 impl Node {
@@ -79,6 +79,17 @@ impl Node {
         paths: PathSet,
     ) -> Result<ChangeNumber> {
         let request = FindSharedNumber(depot.into(), number, paths);
+        self.trees.call_replica(depot, NumberQuery::Number(number), request).await
+    }
+
+    /// See `Catalog::find_live_file`.
+    pub async fn find_live_file(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+        paths: PathSet,
+    ) -> Result<Option<String>> {
+        let request = FindLiveFile(depot.into(), number, paths);
         self.trees.call_replica(depot, NumberQuery::Number(number), request).await
     }
 

@@ -42,7 +42,7 @@ pub struct TagDocument {
     pub prefix: String,
     /// The same for all tags with the same prefix and versions, except those with no `entry_count`.
     pub manifest: ContentHash,
-    /// 0 if the tag starts from a numbered tree of over 4,096 files, which is not read.
+    /// 0 if the tag starts from a numbered tree of over 4,096 files, deleted or not, which is not read.
     pub entry_count: u64,
     /// The change number of the tree that the tag starts from.
     pub number: Option<u64>,

@@ -12,7 +12,7 @@ use deltastore_store::{ComparisonCursor, ComparisonQuery, FileSelection, TreeHea
 use futures::stream::{self, BoxStream, Peekable};
 use futures::{Stream, StreamExt, TryStreamExt};
 
-use super::{Manifest, ManifestLine, TagHasher};
+use super::{BaseTree, Manifest, ManifestLine, TagHasher};
 
 /// A check of rights needs only one file.
 const FIRST_PAGE_ENTRY_COUNT: usize = 64;
@@ -70,6 +70,24 @@ fn stream_tree(
         }
     };
     stream::try_unfold((number > 0).then_some(None), read_page).try_flatten()
+}
+
+impl BaseTree {
+    /// Yields the heads of each file within `paths`, deleted or not, in order of their folded paths.
+    pub(super) fn stream_files(
+        &self,
+        node: &Arc<Node>,
+        paths: &PathSet,
+    ) -> BoxStream<'static, Result<Vec<TreeHead>>> {
+        let included = paths.select_ranges(self.to_path_set().get_outer_ranges(b""));
+        let batches = included.get_outer_ranges(b"").chunks(QUERY_RANGE_COUNT_MAX);
+        let batches = Vec::from_iter(batches.map(|ranges| included.select_ranges(ranges)));
+        let (node, prefix, number) = (node.clone(), self.prefix.clone(), self.number);
+        let trees = batches
+            .into_iter()
+            .map(move |batch| stream_tree(node.clone(), prefix.clone(), batch, number));
+        stream::iter(trees).flatten().boxed()
+    }
 }
 
 struct Merge {
@@ -137,16 +155,9 @@ impl Manifest {
         paths: PathSet,
         policy: ConflictPolicy,
     ) -> BoxStream<'static, Result<TagEntry>> {
-        let included = paths.select_ranges(self.base.to_path_set().get_outer_ranges(b""));
-        let batches = included.get_outer_ranges(b"").chunks(QUERY_RANGE_COUNT_MAX);
-        let batches = Vec::from_iter(batches.map(|ranges| included.select_ranges(ranges)));
-        let (node, prefix, number) = (node.clone(), self.base.prefix, self.base.number);
-        let trees = batches
-            .into_iter()
-            .map(move |batch| stream_tree(node.clone(), prefix.clone(), batch, number));
+        let files = self.base.stream_files(node, &paths).peekable();
         let is_selected = move |line: &ManifestLine| paths.contains(line.get_path().get_folded());
         let lines = self.lines.try_filter(move |line| std::future::ready(is_selected(line)));
-        let files = stream::iter(trees).flatten().boxed().peekable();
         let merge = Box::new(Merge { files, lines: lines.boxed().peekable(), policy });
         let read_entry = |mut merge: Box<Merge>| async move {
             Ok(merge.read_entry().await?.map(|entry| (entry, merge)))

@@ -5,25 +5,38 @@ use std::sync::Arc;
 
 use deltastore_cluster::Node;
 use deltastore_model::{ErrorCode, FilePath, Result, VersionId, create_collision_error};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt};
 
-use super::{BaseTree, ConflictPolicy, Manifest};
+use super::{BaseTree, ConflictPolicy};
 
-/// A tree is large if it has more files than this, besides one for each line of the manifest. Reading
-/// this many takes about 20 ms.
+/// A tree is large if it has more files than this, deleted or not, besides one for each line of the
+/// manifest. Reading this many takes about 20 ms.
 const SMALL_FILE_COUNT_MAX: usize = 4096;
 
 /// A path of a manifest, and its version unless the tag omits the file.
 pub type LineReference = (FilePath, Option<VersionId>);
 
 impl BaseTree {
-    async fn is_large(&self, node: &Arc<Node>, line_count: usize) -> Result<bool> {
-        let (manifest, limit) = (
-            Manifest { base: self.clone(), lines: stream::empty().boxed() },
-            SMALL_FILE_COUNT_MAX + line_count,
-        );
-        let entries = manifest.expand(node, self.prefix.clone(), ConflictPolicy::TakeNewest);
-        Ok(entries.take(limit + 1).try_fold(0, async |count, _| Ok(count + 1)).await? > limit)
+    /// Returns whether this tree is large, and the tag of it and the sorted `lines` certainly has a file.
+    async fn is_large(&self, node: &Arc<Node>, lines: &[LineReference]) -> Result<bool> {
+        let lacks_line =
+            |key: &str| lines.binary_search_by_key(&key, |(path, _)| path.get_folded()).is_err();
+        let (paths, limit) = (self.to_path_set(), SMALL_FILE_COUNT_MAX + lines.len());
+        let mut files = self.stream_files(node, &paths).take(limit + 1);
+        let (mut file_count, mut has_file) = (0, lines.iter().any(|(_, id)| id.is_some()));
+        while let Some(heads) = files.try_next().await? {
+            file_count += 1;
+            has_file |= heads.iter().any(|head| head.entry.content.is_some())
+                && lacks_line(heads[0].entry.path.get_folded());
+        }
+        if file_count <= limit || has_file {
+            return Ok(file_count > limit);
+        }
+        let depot = self.prefix.get_depot().unwrap_or_default();
+        Ok(node
+            .find_live_file(depot, self.number, paths)
+            .await?
+            .is_some_and(|key| lacks_line(&key)))
     }
 
     /// Checks the files that the sorted `lines` leave to this tree. With `checks_directories`, that includes
@@ -36,7 +49,7 @@ impl BaseTree {
         policy: ConflictPolicy,
         checks_directories: bool,
     ) -> Result<Option<Vec<FilePath>>> {
-        if !self.is_large(node, lines.len()).await? {
+        if !self.is_large(node, lines).await? {
             return Ok(None);
         }
         let depot = self.prefix.get_depot().unwrap_or_default();

@@ -188,6 +188,22 @@ fn deleted_directory_adds_no_reads_to_branches_and_changes() {
 }
 
 #[test]
+fn deleted_directory_adds_no_reads_to_the_search_for_a_live_file() {
+    let count_reads = |file_count| {
+        let mut history = History::new();
+        history.save_numbered([create_entry("d/main/readme", &[])]);
+        history.delete_files("d/main/art", file_count);
+        let find = |prefix| history.catalog.find_live_file("d", 3, &PathSet::for_prefix(prefix));
+        let (path, read_count) = history.count_reads(|| find("d/main/").unwrap());
+        assert_eq!(path.as_deref(), Some("d/main/readme"));
+        assert_eq!(find("d/main/art/").unwrap(), None);
+        read_count
+    };
+    let read_counts = [200, 2000].map(count_reads);
+    assert!(read_counts[1] < 2 * read_counts[0], "read_counts={read_counts:?}");
+}
+
+#[test]
 fn page_of_changes_ends_after_many_deleted_files() {
     let mut history = History::new();
     history.save_numbered([create_entry("d/main/readme", &[])]);

@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
 
-use deltastore_model::{PathRange, PathSet};
+use deltastore_model::{ChangeNumber, PathRange, PathSet};
 
+use super::comparison::PAGE_STEP_COUNT_MAX;
 use super::reader::TreeReader;
 use crate::Result;
+use crate::catalog::Catalog;
 use crate::catalog::numbers::NumberRow;
 use crate::index::compute_prefix_end;
 
@@ -40,15 +42,27 @@ impl TreeReader<'_> {
         Ok(self.find_selected_live_file(selection, row)?.is_some())
     }
 
-    /// Returns the folded path of such a file. The search is breadth first, so a deleted directory does
-    /// not hide its live siblings for long.
+    /// Returns the folded path of such a file.
     pub fn find_selected_live_file(
+        &mut self,
+        selection: (&PathSet, &PathRange),
+        row: &NumberRow,
+    ) -> Result<Option<String>> {
+        self.search_live_file(selection, row, usize::MAX)
+    }
+
+    /// The search is breadth first, so a deleted directory does not hide its live siblings for long. It
+    /// ends without a result once `self.skipped_count` reaches `skipped_count_max`.
+    fn search_live_file(
         &mut self,
         (paths, bounds): (&PathSet, &PathRange),
         row: &NumberRow,
+        skipped_count_max: usize,
     ) -> Result<Option<String>> {
         let mut ranges = VecDeque::from([bounds.clone()]);
-        while let Some(range) = ranges.pop_front() {
+        while let Some(range) = ranges.pop_front()
+            && self.skipped_count < skipped_count_max
+        {
             let mut deleted_count = 0;
             // It breaks with the last path, and with whether that file is live.
             let flow = self.tables.scan_selection((paths, &range), row.number, |file| {
@@ -73,5 +87,21 @@ impl TreeReader<'_> {
             }
         }
         Ok(None)
+    }
+}
+
+impl Catalog {
+    /// Returns the folded path of a file with content within `paths` of `depot` at `number`. It reads no
+    /// more files than a page does, so `None` does not prove that there is none.
+    pub fn find_live_file(
+        &self,
+        depot: &str,
+        number: ChangeNumber,
+        paths: &PathSet,
+    ) -> Result<Option<String>> {
+        let (_session, tables) = (self.enter_session()?, &self.tables);
+        let row = tables.require_number_row(depot, number)?;
+        let bounds = PathRange::for_prefix(&format!("{depot}/"));
+        TreeReader::new(tables).search_live_file((paths, &bounds), &row, PAGE_STEP_COUNT_MAX)
     }
 }
