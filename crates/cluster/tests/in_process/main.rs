@@ -11,6 +11,7 @@ mod fixture;
 mod hung_disk;
 mod listings;
 mod locks;
+mod long_histories;
 mod losses;
 mod placement;
 mod rebuild;
