@@ -31,4 +31,4 @@ In a cluster with an omission, each save maps its directories back to their sour
 
 A model tester found a leak in it without any fault. A new branch of the older branch had no denial, so its mapping was not announced. A merge that another node saved there within 5 s ended no omission, and the denied files were readable everywhere.
 The design needs every saving node to know every mapping, even before anything is denied, and that takes a round trip for each save or every site for each branch. It also had 600 lines, and ended the exception at the first ordinary edit.
-A denial that names its cause is the smaller harm, so the bug stays open. The tester's script is the scenario `access/merge_into_new_branch_at_other_site_discloses_denied_file`.
+A denial that names its cause is the smaller harm, so the bug stays open. The tester's script is the scenario `operator/merge_into_new_branch_at_other_site_discloses_denied_file`.
