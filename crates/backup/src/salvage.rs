@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use deltastore_model::api::parse_purge_path;
-use deltastore_model::{ChangeId, LogEntry, LogOperation, Partition, VersionId};
+use deltastore_model::{ChangeId, LockAction, LogEntry, LogOperation, Partition, VersionId};
 use deltastore_runtime::SystemDisk;
 use deltastore_store::{Applied, AppliedEntry, Catalog, CatalogOptions, IntactRecord};
 
@@ -31,14 +31,24 @@ pub(crate) fn maintain_catalog(catalog: &Catalog) -> Result<()> {
     Ok(())
 }
 
-/// Appends the lock operations of `entries` in their order.
-fn restore_later_locks(target: &Catalog, entries: &UnappliedEntries) -> Result<()> {
-    let mut operations = BTreeMap::<_, Vec<_>>::new();
-    for (&(partition, _), (_, entry)) in entries {
-        let locks = entry.operations.iter().filter(|o| matches!(o, LogOperation::Lock { .. }));
+/// Returns the lock operations of `entries`, which continue the logs of `target`. After a lost entry it
+/// omits the acquisitions, because that entry may have made the log refuse them.
+fn list_later_locks(
+    target: &Catalog,
+    entries: &UnappliedEntries,
+) -> Result<BTreeMap<Partition, Vec<LogOperation>>> {
+    let (mut operations, mut entry_counts) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+    for (&(partition, index), (_, entry)) in entries {
+        let entry_count = entry_counts.entry(partition).or_insert(0);
+        let follows_gap = index > target.get_log_head(partition)?.length + *entry_count;
+        *entry_count += 1;
+        let locks = entry.operations.iter().filter(|operation| {
+            matches!(operation, LogOperation::Lock { request, .. }
+                if !follows_gap || !matches!(request.action, LockAction::Acquire(_)))
+        });
         operations.entry(partition).or_default().extend(locks.cloned());
     }
-    operations.iter().try_for_each(|(&partition, locks)| append_to_log(target, partition, locks))
+    Ok(operations)
 }
 
 impl Backup {
@@ -137,6 +147,7 @@ impl Backup {
             let remainder = self.copy_intact_records(&catalog, stored.as_ref(), &system_ids)?;
             let mut dropped_branches = Vec::new();
             if let Some(stored) = &stored {
+                let locks = list_later_locks(&catalog, &remainder.entries)?;
                 let reservations = self.plan_reservations(stored)?;
                 dropped_branches = restore_later_branches(
                     &self.catalog,
@@ -145,7 +156,9 @@ impl Backup {
                     stored,
                     reservations,
                 )?;
-                restore_later_locks(&catalog, &remainder.entries)?;
+                for (partition, operations) in locks {
+                    append_to_log(&catalog, partition, &operations)?;
+                }
             }
             anyhow::Ok((catalog, directory, dropped_branches))
         };

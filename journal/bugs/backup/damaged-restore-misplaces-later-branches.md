@@ -8,10 +8,11 @@
 | A repair, and then one damaged record | The repaired change follows the first copy of the branch's entry, so the branch was created without it. | A branch is created after the last copy of every earlier change. |
 | A damaged entry, and a lost change without a number | The manifest's last number counts such changes, and the unexplained number went to the gap. | The manifest also has the last numbers of the logs. Without them the last number is only an upper bound. |
 
-The same restore reverted every lock and release after the damage. It now appends those of the intact entries.
+The same restore reverted every lock and release after the damage. It now appends those of the intact entries, but no acquisition after a lost entry:
+the first version did, and a tester showed that it granted a lock which the lost entry had made the log refuse (`operator/damaged_restore_grants_refused_lock`).
 
 **Cost.** More branches are dropped: those that start between two damaged entries, and, until the first `backup create` after the upgrade, most of those after a damaged change. The manifest has a new optional field.
-A lock request that was refused because of a lost entry is granted.
+A lock that was granted after a lost entry is not restored.
 
 **Remaining.** A branch of copies names its source by a number that the restore has reserved, so `merge` refuses it (`operator/damaged_restore_disconnects_copied_branch`).
 
