@@ -58,9 +58,12 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A content disk that hangs](decisions/hung-disks.md)
 - [A save while its holder hangs](decisions/hung-holder.md)
 - [Which purges an import obeys](decisions/import-purges.md)
+- [Merging imported lines](decisions/imported-merges.md)
 - [Marking incomplete changes](decisions/incomplete-changes.md)
 - [Transferring a late owner's job](decisions/job-transfer.md)
 - [Staging large changes](decisions/large-changes.md)
+- [Branches that are older than a branch inside their source](decisions/later-branches.md)
+- [Leaks that no change can close](decisions/leaks-without-a-fix.md)
 - [The line diff](decisions/line-diff.md)
 - [Refusing a save over a lock](decisions/locked-saves.md)
 - [A lost version never succeeds a head that its workspace has not had](decisions/lost-versions-without-clocks.md)
@@ -134,6 +137,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 ## Measurements
 
+- [The work of requests after a long history](measurements/ageing.md)
 - [The baseline](measurements/baseline.md)
 - [Cold reads and saves on a rotating disk](measurements/cold-disks.md)
 - [A dead node, with real-size files](measurements/dead-node.md)
@@ -164,6 +168,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The waits in a save, a sync and a clone of real-size files](measurements/real-size-transfers.md)
 - [Checks of the upgrade to 0.4.0, of earlier bugs and of the installation](measurements/release-checks-of-0.4.0.md)
 - [Checks that had been loosened after a failure](measurements/restored-checks.md)
+- [A review of tests that were changed or failed at random](measurements/review-of-changed-tests.md)
 - [Independent review](measurements/review.md)
 - [Server CPU, overload and memory](measurements/server-cpu.md)
 - [The standard load: 0.3.1, the bug fixes and the scheduler](measurements/standard-load.md)
@@ -180,10 +185,12 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A content disk that missed a replacement of the keys was refused](bugs/access/absent-disk-after-new-keys.md)
 - [Branches inside their source blocked the workspaces of a denied user](bugs/access/branches-inside-their-source-block-workspaces.md)
 - [The chain depth confirmed a guess at a hidden content](bugs/access/chain-depth-confirms-hidden-content.md)
+- [A restricted user's page of changes searched each branch](bugs/access/changes-search-each-branch.md)
 - [Pages disclosed hidden files](bugs/access/cursors-disclose-hidden-files.md)
 - [A denial applied to admins](bugs/access/denial-limits-admin.md)
 - [Denials were copied into every branch, in one pass and for each token](bugs/access/denials-copied-into-branches.md)
 - [A lock on a denied path blocked the release of all others](bugs/access/denied-lock-blocks-releases.md)
+- [A branch whose node failed kept its mapping of denials](bugs/access/failed-branch-keeps-mapping.md)
 - [A restricted save put a file in place of a denied directory](bugs/access/file-above-denied-path.md)
 - [A token that had filled the disks could not be revoked](bugs/access/full-disks-refuse-revocation.md)
 - [A later branch into a source denies paths in the source's older branches](bugs/access/later-branch-denies-in-older-branch.md)
@@ -222,17 +229,20 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A new version in a backup shared a damaged content](bugs/backup/backup-reuses-damaged-content.md)
 - [A backup lacked closed times and undecided locks](bugs/backup/backup-votes.md)
 - [A backup without two sites was reported as complete](bugs/backup/backup-without-two-sites.md)
+- [After a restore, a branch of copies merged from another tree](bugs/backup/copied-branch-names-replaced-tree.md)
 - [A scrub forgot damage beyond 100,000 contents](bugs/backup/damage-beyond-limit.md)
 - [One damaged record of a backup undid a purge, every later denial, or a tag's ownership](bugs/backup/damaged-record-undoes-purge-or-denial.md)
 - [A damaged restore dropped every later branch of the depot, with the saves in it](bugs/backup/damaged-restore-drops-later-branches.md)
+- [A damaged restore gave a later branch another tree, in three ways](bugs/backup/damaged-restore-misplaces-later-branches.md)
 - [After a damaged restore, a number named another tree](bugs/backup/damaged-restore-shifts-numbers.md)
 - [A damaged restore took the versions of an interrupted run, without their contents](bugs/backup/damaged-restore-uses-interrupted-run.md)
 - [`changes --follow` skipped the changes after a restore](bugs/backup/follower-skips-changes-after-restore.md)
 - [`backup get` could not read a shelved version](bugs/backup/get-of-shelved-version.md)
+- [An interrupted restore of a damaged backup denied nobody](bugs/backup/interrupted-restore-omits-denial.md)
 - [A failed `backup create` made the restore omit an intact tag](bugs/backup/interrupted-run-drops-tag.md)
 - [A restore missed a purge of its machine, or applied one of another cluster](bugs/backup/local-purge-has-wrong-scope.md)
 - [One lost content stopped every backup](bugs/backup/lost-content-stops-backup.md)
-- [After a damaged restore, `merge` omits intact changes, and the merge back reverts them (open)](bugs/backup/merge-after-damaged-restore-omits-intact-changes.md)
+- [After a damaged restore, `merge` omitted intact changes, and the merge back reverted them](bugs/backup/merge-after-damaged-restore-omits-intact-changes.md)
 - [A restore reported success after another had replaced it](bugs/backup/replaced-restore-reports-success.md)
 - [`backup restore` failed with "is not in this restore"](bugs/backup/restore-acknowledges-unsynced-mark.md)
 - [A restore that continued from another copy left a version without content](bugs/backup/restore-continues-from-other-copy.md)
@@ -251,6 +261,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The add-on kept locks, and never updated a scene that is not lockable](bugs/blender/locks-and-updates.md)
 - [The add-on discarded or misattributed a recovered scene](bugs/blender/recovered-scene.md)
 - [Save Copy turned the add-on's check for other writers off](bugs/blender/save-copy.md)
+- [The add-on forgot or kept the wrong version of a scene](bugs/blender/versions-across-files.md)
 
 ### branches
 
@@ -338,7 +349,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 - [The start of an imported branch exceeded the size of a change](bugs/git-import/branch-point-exceeds-change.md)
 - [A refused import made a side branch the main chain](bugs/git-import/failed-import-alters-main-chain.md)
-- [A commit with a future time gives all later ones the import's time (open)](bugs/git-import/future-commit-replaces-later-times.md)
+- [Faults of the first merges of imported lines](bugs/git-import/first-merges-of-imported-lines.md)
+- [A commit with a future time gave all later ones the import's time](bugs/git-import/future-commit-replaces-later-times.md)
 - [An import after `git pull` dropped files](bugs/git-import/import-after-pull.md)
 - [An import mishandled paths that differ only in case](bugs/git-import/import-case-collisions.md)
 - [A repeated import forgot an empty branch point](bugs/git-import/import-empty-branch-point.md)
@@ -361,7 +373,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [One tag name that is not UTF-8 failed a whole import](bugs/git-import/import-tag-name-encoding.md)
 - [An import truncated text without a report](bugs/git-import/import-truncates-silently.md)
 - [An import accepted a damaged git object](bugs/git-import/import-unverified-object.md)
-- [`merge` refuses imported branches (open)](bugs/git-import/imported-branch-cannot-be-merged.md)
+- [`merge` refused imported branches](bugs/git-import/imported-branch-cannot-be-merged.md)
 - [Overlapping imports stored a new branch twice](bugs/git-import/overlapping-imports-duplicate-branch.md)
 - [A purge stopped an import for good](bugs/git-import/purge-stops-import.md)
 - [A text that quotes an LFS pointer was reported as one](bugs/git-import/quoted-lfs-pointer.md)
@@ -370,19 +382,25 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 - [Branches of a depot's root took exponential time](bugs/limits/branch-of-depot-root-doubles.md)
 - [A deleted directory made `changes` time out](bugs/limits/deleted-directory-slows-changes.md)
+- [A proxy's replies had no common memory limit](bugs/limits/proxy-replies-have-no-limit.md)
 - [The preview of a purge resolved every branch for every version](bugs/limits/purge-resolves-every-branch.md)
 - [A node's rebuild was quadratic in the branches with saves](bugs/limits/rebuild-is-quadratic-in-branches.md)
 - [A rebuilt node could not read old trees](bugs/limits/rebuilt-node-walks-later-history.md)
 - [Resolved conflicts slowed every branch and tag](bugs/limits/resolved-conflicts-slow-branches.md)
+- [A user's revocation during a change of the layout named ready nodes as disconnected](bugs/limits/revocation-during-new-epoch-is-unconfirmed.md)
+- [A new tag read all deleted files of its directory](bugs/limits/tag-reads-deleted-files.md)
+- [A purge was quadratic in the retained encodings of a file](bugs/limits/tombstone-scans-retained-encodings.md)
 - [`verify` rebuilt each inherited content once for every branch](bugs/limits/verify-repeats-inherited-contents.md)
 
 ### membership
 
 - [Adding several nodes copied contents over the WAN](bugs/membership/added-nodes-use-wan.md)
 - [A reinstalled cluster waited for a site that was marked lost](bugs/membership/directory-records-leaving-site.md)
+- [A node with a failed disk counted as drained](bugs/membership/drain-ignores-failed-disk.md)
 - [Each new epoch repeated the pushed chunks on a slow link](bugs/membership/epochs-repeat-pushed-chunks.md)
 - [A node accepted the data directory of another cluster](bugs/membership/foreign-data-directory.md)
 - [A third node stopped a site that had a full node](bugs/membership/full-joiner-stops-site.md)
+- [A new node stopped a site of one or two nodes until it had copied the catalog](bugs/membership/joiner-without-records-stopped-site.md)
 - [A resumed node marked a rejoined site lost](bugs/membership/late-membership-request.md)
 - [A forged token delta held layouts that its job had not reserved](bugs/membership/long-layouts.md)
 - [A site became lost while it had the only copy of a version](bugs/membership/mark-lost-after-erasure.md)
@@ -409,6 +427,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A delta against a purged version disclosed its bytes](bugs/purge/delta-discloses-purged-base.md)
 - [A pending erasure blocked the handoff that would free its space](bugs/purge/erasure-blocks-handoff.md)
 - [A temporary file whose removal had failed kept purged bytes](bugs/purge/failed-removal-keeps-part-file.md)
+- [A restarted node forgot a purge, served its content, and kept it in parity for good](bugs/purge/forgotten-purge-returns-to-parity.md)
+- [An import missed a purge in a main line that 0.3.0 had imported](bugs/purge/import-misses-purge-in-unmarked-line.md)
 - [A site confirmed a purge that it had not stored](bugs/purge/overlapping-purge-confirmed.md)
 - [A purge by the 0.3.1 client left shelved versions](bugs/purge/previous-client-leaves-shelved-version.md)
 - [After a purge, `save` refused equal bytes at a new path](bugs/purge/purge-blocks-next-save.md)
@@ -438,12 +458,15 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 - [A node finished the downloads that their clients had abandoned](bugs/requests/abandoned-reads-continue.md)
 - [Two limits differed from the manual](bugs/requests/batch-and-upload-limits.md)
+- [A batched read took 2 s for each version to fail](bugs/requests/batch-waits-for-each-version.md)
 - [A node answered calls that were meant for another](bugs/requests/call-answered-by-other-node.md)
 - [`POST /v1/changes` ignores an unknown parameter](bugs/requests/change-ignores-unknown-parameter.md)
 - [`show 0` answered `unavailable` after 16 s](bugs/requests/change-zero-is-unavailable.md)
 - [A delayed save sealed half of a later upload](bugs/requests/delayed-save-of-upload.md)
 - [A resumed upload was saved with a part of its bytes](bugs/requests/duplicate-upload.md)
 - [Values at the ends of two ranges were refused](bugs/requests/extreme-values-refused.md)
+- [The timeouts of a request's failing steps added up](bugs/requests/failed-steps-add-up.md)
+- [A fallback holder waited for the hung disk of the owner that it replaced](bugs/requests/fallback-holder-waits-for-hung-owner.md)
 - [A few users together took a node's whole limit](bugs/requests/few-users-take-whole-limit.md)
 - [A large message had a fixed timeout, and was repeated forever](bugs/requests/fixed-call-timeout.md)
 - [`inline_bytes_max` above 64 MiB kept a site from converging](bugs/requests/inline-limit.md)
@@ -453,6 +476,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [At a large site that is cut off, saves get 504 long after the first](bugs/requests/late-saves-get-504.md)
 - [One page of a listing scanned all deleted files](bugs/requests/listing-scans-all-deleted-files.md)
 - [A file with many heads broke its depot's listings](bugs/requests/many-heads-break-listings.md)
+- [A parity test timed out in its set-up](bugs/requests/parity-test-times-out-in-setup.md)
 - [An edit aborted its holders at the other sites](bugs/requests/prefetch-of-missing-window.md)
 - [A raw upload stored a whole compressed member](bugs/requests/raw-upload-misses-stream.md)
 - [A read timed out behind the transfer of its content](bugs/requests/read-behind-moving-transfer.md)
@@ -518,6 +542,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A power loss destroyed large files that had just moved into subdirectories](bugs/storage/moved-attachment-loses-its-name.md)
 - [Another program could leave a node without a free byte](bugs/storage/no-space-after-another-program.md)
 - [A node without a free byte could store no vote and no drop](bugs/storage/no-space-for-votes.md)
+- [A failed disk could not return for minutes](bugs/storage/open-file-locks-failed-disk.md)
 - [A range of a large file of 0.3.0 could have another file's bytes](bugs/storage/range-of-file-without-trailer.md)
 - [A disk that was added again stayed failed](bugs/storage/readded-disk-stays-locked.md)
 - [Reads and edits failed for lack of temporary space](bugs/storage/reads-need-free-space.md)
@@ -531,8 +556,11 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A scrub cursor inside damage rebuilt the catalog's index forever](bugs/storage/scrub-cursor-in-damage.md)
 - [The simulation's wait for a clean scrub could time out without damage](bugs/storage/scrub-wait-exceeds-timeout.md)
 - [A scrub cycle that skipped an item counted as complete](bugs/storage/skipped-scrub-item.md)
+- [A slow owner deferred handoffs without a bound](bugs/storage/slow-owner-defers-handoff.md)
 - [A restart or a purge removed spare copies for good](bugs/storage/spare-copies-do-not-return.md)
 - [A stalled append wrote into a later upload with its id](bugs/storage/stalled-append.md)
+- [The status advised a reload for a failing `fsync` in the data directory](bugs/storage/status-advises-reload-of-data-directory.md)
+- [The status said that parity was seconds behind while it covered nothing](bugs/storage/status-understates-parity-lag.md)
 - [A stripe keeps a member of a removed node](bugs/storage/stripe-keeps-removed-node.md)
 - [A stripe's member was freed while the stripe needed it](bugs/storage/superseded-member-is-freed.md)
 - [A node with an empty content disk refused large saves](bugs/storage/temporary-file-exceeds-data-directory.md)
@@ -543,6 +571,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 ### web-page
 
+- [The page hid a change in a long line, and five smaller faults](bugs/web-page/long-lines-inherited-files-and-focus.md)
 - [The page misreported changes and outages](bugs/web-page/misreported-changes.md)
 - [The web page of a reconnected site looked current](bugs/web-page/reconnected-site-looks-current.md)
 - [The web page showed a rename conflict only at its old path](bugs/web-page/rename-conflict-only-at-old-path.md)
@@ -626,6 +655,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Repeated criss-cross merges gave a whole-file conflict](bugs/workspace/long-criss-cross-merge.md)
 - [`sync` and `rm` removed the last copy of a content that every site had lost](bugs/workspace/lost-content-loses-last-copy.md)
 - [After five lost saves, a file conflicted with its own base](bugs/workspace/lost-saves-conflict-with-own-base.md)
+- [A lost version was refused or deleted beside a move](bugs/workspace/lost-version-beside-move.md)
 - [A client in a container missed a mapped edit on overlayfs](bugs/workspace/mapped-edit-on-overlayfs.md)
 - [Two resolutions of one overlap made the whole file overlap](bugs/workspace/markers-after-equal-resolutions.md)
 - [The check of a merge result had gaps](bugs/workspace/merge-check-gaps.md)
@@ -634,12 +664,14 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A merge dropped a cherry-picked reversal](bugs/workspace/merge-drops-picked-reversal.md)
 - [A merge put an edit into another record, and took quadratic time](bugs/workspace/merge-edits-another-record.md)
 - [The graph of merges lacked four kinds of record](bugs/workspace/merge-graph-lacks-edges.md)
+- [A merge that was saved after a restore omitted a change for good](bugs/workspace/merge-into-lost-tree.md)
 - [Every merge failed after a damaged restore](bugs/workspace/merge-names-lost-number.md)
 - [A merge tool lost the unsaved edit](bugs/workspace/merge-tool-lost-unsaved-edit.md)
 - [`resolve --tool` discarded finished merges](bugs/workspace/merge-tool-result-in-memory.md)
 - [The next merge undid a reversal by hand](bugs/workspace/merge-undoes-reversal.md)
 - [Merges in a workspace after a restore](bugs/workspace/merges-after-restore.md)
 - [`revert PATH` and `save PATH` split an asset from its `.meta` file](bugs/workspace/meta-file-left-behind.md)
+- [Three messages gave misleading advice](bugs/workspace/misleading-advice.md)
 - [A mistyped `--include` emptied the workspace](bugs/workspace/mistyped-include.md)
 - [A change of mode saved a binary file's old content](bugs/workspace/mode-change-saved-old-content.md)
 - [A moved merge lost its ancestors](bugs/workspace/moved-merge-loses-ancestors.md)
@@ -650,7 +682,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`sync --change` turned an unsaved rename into a copy](bugs/workspace/numbered-sync-splits-rename.md)
 - [The hints after a rename deleted a colleague's kept edit](bugs/workspace/outdated-hint-deletes-kept-edit.md)
 - [A copy between `Packages/` and `Assets/` kept its GUID](bugs/workspace/package-copy-keeps-guid.md)
-- [Two insertions of equal length hide a stale edit of a large file](bugs/workspace/part-boundaries-hide-stale-edit.md)
+- [Two insertions of equal length hid a stale edit of a large file](bugs/workspace/part-boundaries-hide-stale-edit.md)
 - [An exact sync of a part deleted files that its tree ignores](bugs/workspace/partial-exact-sync-uses-latest-patterns.md)
 - [`diff -p` showed equal lines for changed bytes](bugs/workspace/patch-hides-changed-bytes.md)
 - [A conflict of paths kept the merge tool from its overlaps](bugs/workspace/path-conflict-hides-overlaps.md)
@@ -686,6 +718,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`resolve` dropped the parent of an edit that only a deletion succeeded](bugs/workspace/resolve-drops-parent-behind-deletion.md)
 - [`cherry-pick` and `undo` took a `resolve --into` for a replacement](bugs/workspace/resolve-into-picked-as-replacement.md)
 - [`resolve --into` left a colleague's content in the user's working file](bugs/workspace/resolve-into-replaces-own-edit.md)
+- [`resolve` of a directory left an unwritten file out of the merge](bugs/workspace/resolve-of-directory-drops-merged-file.md)
 - [`resolve` stored what `save` refuses](bugs/workspace/resolve-skipped-save-checks.md)
 - [`restore` accepted an incomplete tree, and decided conflicts](bugs/workspace/restore-accepts-undecided-tree.md)
 - [`restore` and `cherry-pick` wrote another spelling than the version's](bugs/workspace/restore-keeps-later-case.md)
@@ -704,7 +737,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [An edit of a version without content could not be saved](bugs/workspace/save-needs-absent-base.md)
 - [A save was numbered before an early synced change](bugs/workspace/save-omits-early-predecessors.md)
 - [After a restore, `save` omitted the lost work](bugs/workspace/save-omits-lost-work.md)
-- [`save` skips an edited unshelved file that a pattern ignores](bugs/workspace/save-skips-edited-unshelved-file.md)
+- [`save` skipped an edited unshelved file that a pattern ignores](bugs/workspace/save-skips-edited-unshelved-file.md)
 - [`save` stored a partial download](bugs/workspace/save-stores-partial-download.md)
 - [Save took a new file for an old version](bugs/workspace/save-takes-new-file-for-old-version.md)
 - [A save of 16 locked files took 8 round trips in place of 4](bugs/workspace/save-waits-for-lock-listings.md)
@@ -721,13 +754,18 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The check for stale edits guessed a parent, and ended too early](bugs/workspace/stale-check-guessed-parent.md)
 - [After several syncs, `save` needed five times a file's size on disk](bugs/workspace/stale-check-needs-five-copies.md)
 - [The check for stale edits did not run](bugs/workspace/stale-check-not-run.md)
+- [A buffer from before an unsaved merge was saved as that merge](bugs/workspace/stale-check-of-unsaved-merge.md)
 - [The check for stale edits missed a repeated line](bugs/workspace/stale-check-repeated-lines.md)
+- [A stale edit passes after a rename whose new path has two heads](bugs/workspace/stale-edit-after-rename-with-conflict.md)
+- [A buffer from before `resolve` passes if its own edit was the larger one](bugs/workspace/stale-edit-after-resolve.md)
 - [A stale edit passed after the user's own deletion was reversed](bugs/workspace/stale-edit-after-reversed-deletion.md)
 - [A stale edit passed after one save of `undo` and `mv`](bugs/workspace/stale-edit-after-saved-undo-and-move.md)
 - [A stale edit passed after a saved rename and a second, unsaved one](bugs/workspace/stale-edit-after-second-rename.md)
 - [The check for stale edits misses some](bugs/workspace/stale-edit-missed.md)
+- [`status`, `diff` and `locks` failed beside a `switch`, and a pager blocked `save`](bugs/workspace/status-beside-switch.md)
 - [`status` beside a `sync` lists new directories as added](bugs/workspace/status-beside-sync-lists-directories.md)
 - [`status` beside a `sync` showed false edits](bugs/workspace/status-beside-sync.md)
+- [`switch` discarded an unsaved pick that equalled the other branch's file](bugs/workspace/switch-discards-equal-unsaved-work.md)
 - [A save after `switch` was numbered before an earlier one](bugs/workspace/switch-drops-predecessors.md)
 - [`switch` dropped a change of case, and an interrupted one was stuck](bugs/workspace/switch-misjudges-unsaved-work.md)
 - [`sync` advised a `revert` that did nothing](bugs/workspace/sync-advises-revert-of-new-file.md)
@@ -744,6 +782,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`undo` missed a file whose old path got a new file in the same save](bugs/workspace/undo-misses-rename-stored-as-copy.md)
 - [`undo` of a copy deleted the original](bugs/workspace/undo-of-copy-deletes-original.md)
 - [`undo` skipped a version that was an unmerged head](bugs/workspace/undo-skips-unmerged-head.md)
+- [`changes --unmerged-into` a branch of a tag listed too many](bugs/workspace/unmerged-changes-of-tag-branch.md)
 - [An unreadable lockable file left synced files writable](bugs/workspace/unreadable-lockable-file.md)
 - [`resolve` dropped a head that nobody was shown](bugs/workspace/unreported-heads.md)
 - [`sync` moved an unsaved merge onto an undo](bugs/workspace/unsaved-merge-rebased.md)
