@@ -674,6 +674,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [Three messages gave misleading advice](bugs/workspace/misleading-advice.md)
 - [A mistyped `--include` emptied the workspace](bugs/workspace/mistyped-include.md)
 - [A change of mode saved a binary file's old content](bugs/workspace/mode-change-saved-old-content.md)
+- [`sync` fails once for a move across a bind mount](bugs/workspace/move-across-bind-mount.md)
 - [A moved merge lost its ancestors](bugs/workspace/moved-merge-loses-ancestors.md)
 - [A new file took the history of a vacated path](bugs/workspace/new-file-inherits-vacated-path.md)
 - [Workspaces chose different heads of a pattern file](bugs/workspace/newest-pattern-file-by-time.md)

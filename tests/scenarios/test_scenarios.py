@@ -141,6 +141,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
+    "branches/sync_fails_for_move_across_bind_mount",
     "branches/damaged_restore_blocks_merge_of_imported_lines",
     "operator/damaged_restore_disconnects_copied_branch",
     "branches/stale_edit_passes_after_rename_with_conflict",
