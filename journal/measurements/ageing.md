@@ -35,3 +35,13 @@ The rebuild takes 20 times the reads, which is within it, but more than the look
 
 Counting bytes was tried first. An uncached lookup reads index blocks that grow with their run, so nearly every request seemed to grow 3.5 times. The margin for lookups was added after the run above, whose verdicts were computed again from its table.
 Three rows pass only by that margin: the early tree (4.0 times the reads), the creation of a branch (3.1) and the idle second (6.5, with 49 times the CPU time). The last is not explained.
+
+## Afterwards
+
+- **The tag** is fixed: see [its bug](../bugs/limits/tag-reads-deleted-files.md). The table predates that.
+- **The purge** was an error of the measurement. After 100 and 1,000 purges, one more took 187 to 377 and 155 to 306 reads at the rebuilt node if all earlier ones were erased.
+  The next two took up to 4,200, because they ran beside its erasure, which searches the whole content log. Each sample now waits for the erasure. The full benchmark was not run again.
+- **The other three and the listing** each need a new index. Their expected failures are in `crates/cluster/tests/in_process/long_histories.rs`.
+  An index of merges by destination would not speed up `merge`, which also needs the ancestry of the main line. An index of tokens by user would lack the records of earlier releases.
+- **At scale 0.05**, the tag and the purge are within their limits. Three others are not, which the full scale had passed:
+  a page of shelves (859 and 12,506 reads) passes the deleted ones, a page of ten tags (1,317 and 8,225) lists up to 1,000, and the rebuild took 32 times the reads. The rebuild was not traced.

@@ -251,6 +251,12 @@ def wait_until_converged(cluster):
     assert cluster.wait_for_convergence(timeout_s=1800), "the nodes did not converge"
 
 
+def measure_request(cluster, action):
+    """Waits first for the background work of earlier requests, such as the erasure after a purge."""
+    wait_until_converged(cluster)
+    return measure_work(cluster, action)
+
+
 def measure_recovery(cluster, name, erases_disk):
     cluster.stop_node(name, signal.SIGTERM)
     if erases_disk:
@@ -283,7 +289,7 @@ def measure_history(scale):
             for name in cluster.nodes:
                 measure_recovery(cluster, name, False)
             for name, (action, may_grow) in list_probes(depot, *references).items():
-                samples = [measure_work(cluster, action) for _ in range(REPEAT_COUNT)]
+                samples = [measure_request(cluster, action) for _ in range(REPEAT_COUNT)]
                 results[name, depot.node] = (list(map(min, *samples)), may_grow)
     return results
 

@@ -14,5 +14,6 @@
 - **Cause.** A reply of one frame shows no progress, so its timeout did not count as congestion. The abandoned replies also delayed the probes until the peer was down, and the 30 s had passed when it answered again.
 - **Fix.** Any timeout during a background fetch from another site counts, and the 30 s begin once the peer is no longer down. The scenario now takes 7.4 MB, and asserts a bound.
 - **Cost.** After an outage that interrupts a fetch, repair from that peer starts serially.
-- **Not fixed.** The fetches run in parallel until the first timeout, whose replies are wasted. A slow start would delay every rebuild, and was not tried. The expected failure is `repair_over_a_congested_link_sends_each_content_once`.
+- **Not fixed.** The fetches run in parallel until the first timeout, whose replies are wasted. The expected failure is `repair_over_a_congested_link_sends_each_content_once`.
+  With one fetch at a time from the start, that test passes, so a slow start would suffice. None was built: the time of a reply does not tell a slow link from a cold disk, where a small window would delay every rebuild.
 - **Measured** on processes, with 2 Mbit/s into a site and a queue of 100 ms. One node took 1.1 times the link's time for 15 MB. Three nodes took 1.1 to 1.6 times for files of 1 to 30 MB, and 2.2 to 2.7 times for files of 50 kB, with up to 2.9 times the bytes. This fix does not change the last figure.
