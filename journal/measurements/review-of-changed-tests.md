@@ -54,8 +54,9 @@ Another model, which had also written none of them, read these changes. It ran t
 | `tests/independent`, `busy_depot.rs`, `confirmations.rs`, `retry_save`, the random histories | The restorations above. | Stricter. No check or exemption was loosened. |
 | the simulation's client | It runs each request with `RequestTimer`, as the server does. | As strict: the checker's timeout is the same. |
 | the scenarios with a wrong clock | They use `create_clock_wrapper`. | As strict, with the same offsets. |
-| expected failures that became tests | Only their marks were removed. | Stricter. The one in `test_git_import.py` needs 0.3.0, and was not run here. |
+| expected failures that became tests | Only their marks were removed. | Stricter. The one in `test_git_import.py` passes with 0.3.0. |
 | `ageing_benchmark.py` | After its first run, each limit was multiplied by the growth of one lookup. | **Corrected.** Linear lookups would have raised every limit tenfold, so that factor is now at most 3, which changes no verdict. See [what it excuses](ageing.md). |
+| the same | Each sample waits for earlier erasures. | As strict for requests. No row bounds the erasure itself. |
 
 At a load average of over 100, the new system tests that looked racy passed six times each, and the new scenarios and tests of upgrades and of the web page that were run passed three times.
 Two new tests have a weakness. `test_rm_keeps_the_last_copy_of_a_lost_content_that_no_node_has_noticed` is an expected failure that is not strict, so it never fails.

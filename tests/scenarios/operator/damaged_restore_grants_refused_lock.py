@@ -3,6 +3,7 @@
 One bit of the log entry with ada's grant is flipped. With `--control`, the backup stays intact.
 """
 
+from backup_support import restore_damaged_backup
 from operator_support import IS_CONTROL, Cluster, require, run_script
 
 PATH = "game/level.blend"
@@ -23,14 +24,9 @@ def check_promise():
         log_bytes = bytearray(log_path.read_bytes())
         log_bytes[log_bytes.index(b"workspace-of-ada")] ^= not IS_CONTROL
         log_path.write_bytes(log_bytes)
-        cluster.reset_cluster()
-        result = cluster.run_command(
-            "backup", "restore", backup_path, "--allow-damage", statuses=(0, 1)
-        )
-        require("Restored" in result.stdout, result.stderr)
-        cluster.wait_until_healthy()
+        require("Restored" in restore_damaged_backup(cluster, backup_path), "the restore failed")
         locks = cluster.send_request("GET", "/v1/locks?prefix=game/")[1]["locks"]
-        print(result.stdout, [(lock["path"], lock["user"]) for lock in locks])
+        print([(lock["path"], lock["user"]) for lock in locks])
         return all(lock["user"] != "kim" for lock in locks)
 
 
