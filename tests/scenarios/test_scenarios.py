@@ -138,14 +138,14 @@ FIXED_BUGS = [
     "operator/twice_damaged_restore_gives_branch_older_source",
     "artist/repeated_resolve_of_renames_stores_two_versions",
     "artist/repeated_resolve_of_renames_stores_two_versions --lost-request",
+    "branches/stale_edit_passes_after_rename_with_conflict",
+    "branches/stale_edit_passes_after_resolve_of_larger_edit",
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
     "branches/sync_fails_for_move_across_bind_mount",
     "branches/damaged_restore_blocks_merge_of_imported_lines",
     "operator/damaged_restore_disconnects_copied_branch",
-    "branches/stale_edit_passes_after_rename_with_conflict",
-    "branches/stale_edit_passes_after_resolve_of_larger_edit",
     "site_with_forked_layout_misses_restore --lost-voter",
     "old_layout_file_splits_cluster --copy",
     "forced_mark_lost_splits_cluster --copy",

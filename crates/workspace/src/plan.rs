@@ -24,6 +24,7 @@ pub(crate) mod transfer;
 pub(crate) mod tree;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use deltastore_client::{Error, Result, VersionReference};
 
@@ -122,7 +123,7 @@ impl WorkingFile {
         target.conflict.merge = None;
         // A file that a command writes is not the one that was shown.
         target.conflict.seen_head_ids.retain(|_| value.is_none());
-        Write { key, file, local, target, value, source, renamed_from: None }
+        Write { key, file, local, target, value, source, renamed_from: None, merge_input: None }
     }
 
     /// Returns the write that removes the working file, as an unsaved deletion.
@@ -161,6 +162,8 @@ pub struct Write {
     /// The index of the removal that is the other half of this rename. It happens if and only if
     /// this write does.
     pub renamed_from: Option<usize>,
+    /// The unsaved or shelved text that the new value is a merge of, if an editor may hold it.
+    pub merge_input: Option<Arc<[u8]>>,
 }
 
 impl Write {

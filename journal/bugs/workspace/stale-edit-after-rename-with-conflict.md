@@ -1,9 +1,7 @@
-# A stale edit passes after a rename whose new path has two heads
-
-**Open.**
+# A stale edit passed after a rename whose new path had two heads
 
 - **Found by** a model tester, with random commands on a real cluster.
-- **Symptom.** `sync` removes the old path, `resolve` writes the new one, and an editor writes its buffer of the old path there. `save` exits with 0.
-- **Cause.** The record of replaced versions follows a rename only within one plan.
-- **No fix was tried.** `resolve` would have to search the ancestors of the heads for the old path.
-- **Test.** The scenario `branches/stale_edit_passes_after_rename_with_conflict`, an expected failure.
+- **Symptom.** `sync` removed the old path, `resolve` wrote the new one, and an editor wrote its buffer of the old path there. `save` exited with 0.
+- **Cause.** The record of replaced versions followed a rename only within one plan.
+- **Fix.** A write that creates a file at a path with shown heads continues the record of a removed path with the same file id.
+- **Test.** The scenario `branches/stale_edit_passes_after_rename_with_conflict`.

@@ -9,6 +9,7 @@ use serde_json::json;
 use tempfile::TempDir;
 
 use crate::common::proxy::{Proxy, Verdict};
+use crate::merges::{edit_line, number_lines};
 use crate::save_checks::{create_long_text, save_stale_edit, write_stale_edit};
 use crate::unmerged_edits::{assert_lines, save_line};
 use crate::user::{User, create_content, list_fields, start_pair};
@@ -331,5 +332,64 @@ fn the_check_of_a_large_file_reads_no_version_from_the_site() {
         ann.write_file("scene", create_scene(edited_indexes));
         ann.use_proxy(&proxy).run_json(&["save", "-m", "edit"], status);
         assert_eq!(fs::read_dir(&kept_directory).unwrap().count(), kept_count);
+    }
+}
+
+#[test]
+fn a_buffer_from_before_the_merge_of_a_larger_edit_is_refused() {
+    let (_cluster, ann, bob) = start_pair(&[]);
+    let steps = ["resolve", "markers", "tool", "later tool", "unshelve", "unshelve and save"];
+    for (index, step) in steps.into_iter().enumerate() {
+        for is_reloaded in [false, true] {
+            let path = &*format!("{index}-{is_reloaded}");
+            ann.run_json(&["sync"], 0);
+            ann.save_file(path, number_lines(), 0);
+            bob.run_json(&["sync"], 0);
+            if matches!(step, "markers" | "tool" | "later tool") {
+                edit_line(&ann, path, 28, "overlap");
+            }
+            save_line(&ann, path, 2, "ann", 0);
+            for number in [5, 8, 11, 14, 17, 20, 28] {
+                edit_line(&bob, path, number, &format!("bob {number}"));
+            }
+            let stale_buffer = bob.read_text(path);
+            bob.write_file("decision", stale_buffer.replace("line 2\n", "ann\n"));
+            if step.starts_with("unshelve") {
+                let report = bob.run_json(&["shelve", path, "-m", "edit"], 0);
+                bob.run_json(&["revert", path], 0);
+                bob.run_json(&["sync"], 0);
+                bob.run_json(&["unshelve", report["shelf"].as_str().unwrap()], 0);
+            } else {
+                bob.run_json(&["sync"], 3);
+            }
+            if matches!(step, "markers" | "later tool") {
+                bob.run_json(&["resolve", path], 3);
+            }
+            if step == "markers" {
+                bob.write_file(path, bob.read_text("decision"));
+            }
+            match step {
+                "resolve" | "markers" => drop(bob.run_json(&["resolve", path], 0)),
+                "unshelve and save" => drop(bob.run_json(&["save", path, "-m", "merge"], 0)),
+                "unshelve" => {}
+                _ => {
+                    drop(bob.run_json(&["resolve", path, "--tool", r#"cp decision "$MERGED""#], 0))
+                }
+            }
+            fs::remove_file(bob.root.join("decision")).unwrap();
+            let _ = fs::remove_dir_all(bob.root.join(".deltastore/cache"));
+            if is_reloaded {
+                // Removing an own line reverses nothing of the other user's change.
+                bob.save_file(path, bob.read_text(path).replace("bob 11\n", "line 11\n"), 0);
+            } else {
+                bob.write_file(path, stale_buffer + "later\n");
+                let report = bob.run_json(&["save", "-m", "edit"], 3);
+                assert_eq!(list_fields(&report["suspected"], "path"), [path], "step={step}");
+                save_stale_edit(&bob, path);
+                bob.run_json(&["resolve", path], 0);
+                assert_lines(&bob, path, &["later"]);
+            }
+            assert_lines(&bob, path, &["ann", "bob 5"]);
+        }
     }
 }

@@ -11,7 +11,9 @@ use deltastore_model::{Origin, fold_path};
 use crate::commands::executor::commit_files;
 use crate::commands::gate::{Command, admit_command};
 use crate::commands::lost_versions::check_history;
-use crate::commands::merge::{MergeOutcome, apply_merge, check_affected_files, plan_merge};
+use crate::commands::merge::{
+    MergeOutcome, apply_merge, check_affected_files, plan_merge, read_saved_text,
+};
 use crate::commands::observe::{
     expand_selection, load_constraints, observe_files, observe_keys, observe_path,
 };
@@ -21,9 +23,10 @@ use crate::commands::restore::revert_files;
 use crate::commands::sync::target::{SyncTarget, TargetRequest, fetch_target};
 use crate::plan::merge::sides::{FileSides, SavedFile, pair_files};
 use crate::plan::merge::{MergeOptions, PickPolicy};
-use crate::plan::{Plan, WorkingFile};
+use crate::plan::{Plan, WorkingFile, Write, WriteSource};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
+use crate::remote::map_concurrently;
 use crate::report::{DifferenceKind, SyncReport, UnshelveReport};
 use crate::selection::Selection;
 use crate::state::file::{Base, FileState, FileValue, Relation, Source};
@@ -176,6 +179,44 @@ async fn revert_partial_chains(
     Ok(())
 }
 
+/// Returns the shelved files among `sides` that an editor may hold, because a command has replaced their bases in
+/// this workspace. The keys are those of their merges.
+fn list_replaced_files(
+    workspace: &Workspace,
+    sides: &[FileSides],
+) -> Result<HashMap<String, SavedFile>> {
+    let mut files = HashMap::new();
+    for file in sides {
+        if let FileSides { base: Some(base), ours: Some(ours), theirs: Some(theirs) } = file
+            && ours.get_value() != Some(base.value)
+            && workspace
+                .state
+                .get_replacement(&ours.key, &ours.file)?
+                .may_have_replaced(base.value.content)
+        {
+            let key = if file.is_renamed() { theirs.get_key() } else { &ours.key };
+            files.insert(key.to_owned(), theirs.clone());
+        }
+    }
+    Ok(files)
+}
+
+/// Gives each merged text of `plan` its input among `files`, which is a result of `list_replaced_files`.
+async fn add_merge_inputs(
+    depot: &Depot<'_>,
+    files: &HashMap<String, SavedFile>,
+    plan: &mut Plan,
+) -> Result<()> {
+    let merges =
+        plan.writes.iter_mut().filter(|write| matches!(write.source, WriteSource::Text(_)));
+    let merges = merges.filter_map(|write| Some((files.get(&write.key)?, write)));
+    let add_input = async |(file, write): (&SavedFile, &mut Write)| {
+        write.merge_input = read_saved_text(depot, file).await?.map(|text| text[..].into());
+        Ok(())
+    };
+    map_concurrently(merges, add_input).await.map(drop)
+}
+
 async fn merge_shelf(
     workspace: &mut Workspace,
     depot: &Depot<'_>,
@@ -199,7 +240,9 @@ async fn merge_shelf(
     add_deletions_without_base(workspace, files, selection, &mut sides)?;
     let options = MergeOptions { policy, skips_locks, ..MergeOptions::default() };
     let chain_keys = list_chain_keys(&sides);
-    let plan = plan_merge(workspace, depot, &constraints, sides, options).await?;
+    let replaced_files = list_replaced_files(workspace, &sides)?;
+    let mut plan = plan_merge(workspace, depot, &constraints, sides, options).await?;
+    add_merge_inputs(depot, &replaced_files, &mut plan.plan).await?;
     // A refused plan writes nothing, so its values may be the user's work.
     check_affected_files(&constraints, &plan.affected)?;
     record_chains(workspace, &shelf.summary.name, &chain_keys, &plan.plan)?;

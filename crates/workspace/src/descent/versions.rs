@@ -18,6 +18,9 @@ pub struct ComparedFiles {
     pub newer: Vec<PathBuf>,
     /// Further newer contents, which are no versions.
     pub texts: Vec<Arc<Vec<u8>>>,
+    /// A further older content: the user's text before a merge. In a comparison with the version that it derives
+    /// from, the user's own lines count as kept parts of the change.
+    pub merge_input: Option<Arc<Vec<u8>>>,
     /// Whether `newer` has the parent and the written version, and only the user's saved edits lie between.
     pub has_saved_edits: bool,
     /// Whether no program has read the newer content.
@@ -47,6 +50,9 @@ impl ComparedFiles {
             files.push(ChunkedFile::new(text, parameters)?);
         }
         let (newer, edited) = (files.split_off(1 + self.older.len()), files.remove(0));
+        if let Some(text) = self.merge_input.clone() {
+            files.push(ChunkedFile::new(text, parameters)?);
+        }
         Ok(ChunkedFiles { edited, older: files, newer })
     }
 
@@ -94,6 +100,6 @@ impl ComparedFiles {
             let comparison = compare_files(&edited, &older[index], &older[closest])?;
             Ok(if comparison.is_reversal || comparison.restores_any { index } else { closest })
         };
-        (1..older.len()).try_fold(0, find_closest)
+        (1..self.older.len()).try_fold(0, find_closest)
     }
 }

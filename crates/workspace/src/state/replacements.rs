@@ -48,6 +48,12 @@ impl Replacement {
         }
     }
 
+    /// Returns whether `versions` has `content`, or may have dropped it.
+    pub fn may_have_replaced(&self, content: Content) -> bool {
+        let mut values = self.versions.iter().filter_map(|(_, base)| base.value);
+        self.versions.len() == VERSION_COUNT_MAX || values.any(|value| value.content == content)
+    }
+
     /// Returns whether the last command replaced the base of `file` with a result that is not saved yet.
     /// A merge of heads does not count: a text that lacks it leaves them unmerged, and so loses nothing.
     pub fn has_unsaved_result(&self, file: &FileState) -> bool {

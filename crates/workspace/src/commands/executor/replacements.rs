@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use deltastore_client::Result;
-use deltastore_model::Content;
+use deltastore_model::{Content, FileId};
 
 use crate::batches::map_batch;
 use crate::commands::executor::writer::WriteResult;
@@ -11,7 +11,7 @@ use crate::plan::{WorkingFile, Write, WriteSource};
 use crate::remote::depot::Depot;
 use crate::state::file::{FileMode, FileValue};
 use crate::state::replacements::Replacement;
-use crate::state::{Update, setting};
+use crate::state::{State, Update, setting};
 use crate::working_copy::get_local_value;
 use crate::workspace::Workspace;
 
@@ -30,6 +30,25 @@ fn get_content(value: Option<FileValue>) -> Option<Content> {
     value.map(|value| value.content)
 }
 
+/// Returns the file that `write` creates at a path with shown heads. If it was renamed there, an earlier `sync`
+/// has removed its old path.
+fn find_conflicted_file_id(write: &Write) -> Option<FileId> {
+    write
+        .target
+        .base?
+        .file_id
+        .filter(|_| write.local.is_none() && !write.file.shown_heads.is_empty())
+}
+
+/// Returns the record of the last path of each file that a command has removed.
+fn list_removed_files(state: &State) -> Result<HashMap<FileId, Replacement>> {
+    let mut records = Vec::from_iter(state.list_replacements()?.into_iter().map(|(_, r)| r));
+    records.retain(|record| record.written_content.is_none());
+    // The record of a later path continues that of an earlier one.
+    records.sort_by_key(|record| record.versions.len());
+    Ok(records.into_iter().filter_map(|r| Some((r.versions.first()?.1.file_id?, r))).collect())
+}
+
 /// Adds the records that hold after `writes` to `update`. It must precede their reads of working files.
 pub fn record_replacements(
     workspace: &Workspace,
@@ -41,6 +60,10 @@ pub fn record_replacements(
     let removed_ids: HashMap<_, _> =
         removals.filter_map(|(write, index)| Some((write.file.get_base_id()?, index))).collect();
     let records = map_batch(writes, |write| state.get_replacement(&write.key, &write.file));
+    let removed_files = match writes.iter().any(|write| find_conflicted_file_id(write).is_some()) {
+        true => list_removed_files(state)?,
+        false => HashMap::new(),
+    };
     for ((index, write), previous) in writes.iter().enumerate().zip(records) {
         let content = get_content(write.value);
         // After an unsaved removal, the user knows that the file is gone.
@@ -56,11 +79,17 @@ pub fn record_replacements(
             .or_else(find_source)
             .filter(|_| write.local.is_none())
             .map(|old| &writes[old]);
-        if write.local.is_none() && moved.is_none() && previous.versions.is_empty() {
-            continue;
-        }
         let old = moved.unwrap_or(write);
-        let mut record = state.get_replacement(&old.key, &old.file)?;
+        let mut record =
+            if write.local.is_some() || moved.is_some() || !previous.versions.is_empty() {
+                state.get_replacement(&old.key, &old.file)?
+            } else if let Some(record) =
+                find_conflicted_file_id(write).and_then(|id| removed_files.get(&id))
+            {
+                record.clone()
+            } else {
+                continue;
+            };
         // `resolve --into` removes the file at the new path by a plan of its own.
         let is_vacated = previous.written_content.is_none() && !previous.versions.is_empty();
         if moved.is_some() && is_vacated && !record.has_unsaved_result(&old.file) {
@@ -84,7 +113,11 @@ pub fn record_replacements(
             continue;
         }
         if let (WriteSource::Text(text), Some(content)) = (&write.source, content) {
-            let result = workspace.cache.keep_written_text(&text.bytes, content.hash);
+            let mut result = workspace.cache.keep_written_text(&text.bytes, content.hash);
+            if let Some(input) = &write.merge_input {
+                result =
+                    result.and_then(|()| workspace.cache.keep_merge_input(input, content.hash));
+            }
             result.map_err(|error| workspace.files.describe_error(&write.target.path, error))?;
         }
         update.put_replacement(&write.key, &record);
@@ -111,6 +144,7 @@ pub fn record_unwritten_reverts(workspace: &Workspace, files: &[WorkingFile]) ->
         if file.get_merge().is_some() && !working.has_unsaved_work() {
             let mut record = workspace.state.get_replacement(key, file)?;
             workspace.cache.release_written_text(&record);
+            workspace.cache.release_merge_input(&record);
             record.written_content = get_content(file.get_base_value());
             record.written_version = workspace.prefix.create_reference(&file.path, file.base)?;
             update.put_replacement(key, &record);
@@ -153,6 +187,7 @@ pub fn finish_replacements(
             update.put_replacement(&write.key, previous);
         } else if previous.written_content != get_content(write.value) {
             workspace.cache.release_written_text(previous);
+            workspace.cache.release_merge_input(previous);
         }
     }
     let Some(watch) = workspace.files.get_read_watch() else { return };

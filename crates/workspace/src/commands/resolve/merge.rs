@@ -20,7 +20,7 @@ use crate::plan::resolve::{
 use crate::plan::text::{
     ContentKind, MergedText, has_conflict_markers, merge_modes, merge_texts, split_unambiguous_text,
 };
-use crate::plan::{Plan, WorkingFile};
+use crate::plan::{Plan, WorkingFile, Write};
 use crate::remote::depot::Depot;
 use crate::report::SaveReport;
 use crate::state::conflict::{MergeSource, WrittenMerge};
@@ -417,6 +417,9 @@ pub async fn merge_files(
             mut is_incomplete,
         ) = (merged, false);
         let had_conflicts = text.has_conflicts;
+        let base_hash = working.file.get_base_value().map(|value| value.content.hash);
+        let merge_input = source.as_ref().and_then(|source| source.text.clone());
+        let merge_input = merge_input.filter(|text| Some(ContentHash::compute(text)) != base_hash);
         if let Some(bytes) = result {
             let outcome = classify_result(depot, &working, &bytes, &heads, source.as_ref()).await;
             // After a failed read the result is still written, and the next command classifies it.
@@ -442,7 +445,7 @@ pub async fn merge_files(
         report.updated.extend(working.file.is_open.then(|| path.clone()));
         let replaceable_hash = (!has_edits).then(|| ContentHash::compute(&text.bytes));
         let merge = WrittenMerge { heads, replaceable_hash, source };
-        let write = create_merge_write(working, text, mode, merge);
+        let write = Write { merge_input, ..create_merge_write(working, text, mode, merge) };
         match has_result {
             true => report.failures.extend(tool_result.write_file(workspace, write).await),
             false => plan.writes.push(write),

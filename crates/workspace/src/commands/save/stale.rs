@@ -204,7 +204,7 @@ async fn find_loaded_version(
     for version in [
         parent,
         find_other_source([working, origin]).map(Source::to_reference),
-        record.written_version,
+        record.written_version.clone(),
     ]
     .into_iter()
     .flatten()
@@ -216,7 +216,7 @@ async fn find_loaded_version(
     let is_version = |content| current.iter().any(|version| version.content == content);
     let is_current = |content| is_version(content) || record.written_content == Some(content);
     let mut candidates = Vec::new();
-    for (path, base) in record.versions {
+    for (path, base) in record.versions.iter().cloned() {
         let version = prefix.create_reference(&path, Some(base))?;
         candidates.extend(version.filter(|v| !is_current(v.content)).map(|v| (v, (path, base))));
     }
@@ -263,6 +263,7 @@ async fn find_loaded_version(
         compared: ComparedFiles {
             edited,
             texts,
+            merge_input: workspace.cache.read_merge_input(&record).map(Arc::new),
             has_saved_edits,
             is_unread,
             size,
@@ -329,12 +330,14 @@ pub fn record_saved_entries(
         {
             watch.end_watch(&key, None);
         }
-        let replaced_values = Vec::from_iter(record.versions.iter().filter_map(|(_, b)| b.value));
-        let record = edited_content.into_iter().fold(record, Replacement::count_saved_edit);
-        if record.versions.is_empty() {
-            replaced_values.iter().for_each(|value| workspace.cache.remove_file(value.content));
+        let updated =
+            edited_content.into_iter().fold(record.clone(), Replacement::count_saved_edit);
+        if updated.versions.is_empty() {
+            let replaced_values = record.versions.iter().filter_map(|(_, base)| base.value);
+            replaced_values.for_each(|value| workspace.cache.remove_file(value.content));
+            workspace.cache.release_merge_input(&record);
         }
-        update.put_replacement(&key, &record);
+        update.put_replacement(&key, &updated);
     }
     Ok(())
 }
