@@ -60,3 +60,5 @@ the client checks them, and then asks for the rebuilt content. The simulation's 
 It now takes it, but only for a chunk whose own checksums fail, in a request that began before the end of a disk fault which flipped bytes. The second reply must be the content.
 A chunk that decodes to other bytes, or a damaged one at any other time, is a violation as before. Every other chunk must now pass its checksums too.
 Tests: `damaged_chunk_of_a_batch_is_followed_by_the_intact_content` and `checker_reports_a_damaged_chunk_outside_a_corruption`.
+
+Seed 500009100087 showed the same for a spare copy: the simulation had changed a byte of one, and a `node remove` made its node the owner, which sent it unchecked. The checker now takes the client's second step there too, only at a node whose spare copies were damaged, and checks its result as before.

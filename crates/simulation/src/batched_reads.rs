@@ -40,7 +40,8 @@ impl World {
     /// Returns the checked first chunk of each of `versions`, which have short contents.
     ///
     /// An owner sends its stored encodings unchecked, and a client that finds them damaged asks for the
-    /// content. Only a disk fault that has flipped a byte excuses such a chunk, and only until it ends.
+    /// content. Only a disk fault that has flipped a byte excuses such a chunk, and only until it ends;
+    /// or damage to the spare copies of `machine`, which sends one as the new owner of its key.
     pub async fn read_batch(
         &self,
         machine: &Machine,
@@ -51,8 +52,9 @@ impl World {
         let read = async |node: Arc<Node>| Ok(node.read_first_chunks(&references).await);
         let mut results = machine.send_request(("batch", 0), read).await?;
         assert_eq!(results.len(), versions.len());
-        let may_be_damaged =
-            initial_fault_count < self.corruption_end_count.load(Ordering::Relaxed);
+        let may_be_damaged = initial_fault_count
+            < self.corruption_end_count.load(Ordering::Relaxed)
+            || machine.has_damaged_spare.load(Ordering::Relaxed);
         for (version, result) in versions.iter().zip(&mut results) {
             if may_be_damaged
                 && result.as_ref().is_ok_and(|chunk| open_intact_links(chunk).is_none())

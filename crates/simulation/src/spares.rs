@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use deltastore_runtime::DiskFile;
 use tokio::time::{Instant, sleep};
@@ -42,10 +43,12 @@ impl World {
     pub(crate) async fn damage_spares(self: Arc<Self>, end_time: Instant) {
         while Instant::now() < end_time {
             sleep(draw_ms(0..500)).await;
-            let files = draw_item(&self.list_all_machines()).open_spare_files();
+            let machine = draw_item(&self.list_all_machines());
+            let files = machine.open_spare_files();
             let Some((_, file)) = try_draw_item(&files) else { continue };
             let offset = draw_in(0..file.get_length().unwrap_or(0) as usize + 1) as u64;
             count_event("spare copies damaged");
+            machine.has_damaged_spare.store(true, Ordering::Relaxed);
             let _ = match draw_in(0..10) {
                 0 => file.set_length(offset),
                 _ => file.write_all_at(&[draw_in(0..256) as u8], offset),

@@ -41,6 +41,7 @@ pub struct Machine {
     /// The node's `layout_file`, which is outside its disks. `None` until the node is installed.
     pub(crate) layout_file: Arc<Mutex<Option<Layout>>>,
     pub(crate) is_layout_file_read_only: Arc<AtomicBool>,
+    pub(crate) has_damaged_spare: AtomicBool,
     power: Mutex<Power>,
 }
 
@@ -216,6 +217,7 @@ impl World {
             clock_offset_us: Arc::default(),
             layout_file: Arc::default(),
             is_layout_file_read_only: Arc::default(),
+            has_damaged_spare: AtomicBool::default(),
             power: Mutex::default(),
         });
         machines.insert(machine.name.clone(), machine.clone());
