@@ -122,6 +122,7 @@ FIXED_BUGS = [
     "operator/cluster_upgrade_waits_for_running_lost_site",
     "operator/damaged_restore_drops_later_branches",
     "operator/damaged_restore_gives_branch_later_change",
+    "operator/continued_damaged_restore_skips_intact_saves",
     "operator/damaged_restore_grants_refused_lock",
     "operator/damaged_restore_returns_released_lock",
     "operator/merge_into_new_branch_at_other_site_discloses_denied_file",

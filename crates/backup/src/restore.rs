@@ -410,7 +410,9 @@ impl Backup {
 
         let (mut version_count, mut damaged_versions) = (0, Vec::new());
         let mut uncopied_versions = Vec::new();
-        let mut sequences = progress.saturating_sub(CHANGES_PROGRESS)..end;
+        // The progress is a sequence of the intact catalog, and a salvaged one has others.
+        let start = if is_whole { progress.saturating_sub(CHANGES_PROGRESS) } else { 0 };
+        let mut sequences = start..end;
         let mut sent_logs = BTreeMap::<Partition, SentLog>::new();
         let mut branches = backup.catalog.list_branch_positions()?.into_iter().peekable();
         while !sequences.is_empty() {

@@ -5,3 +5,5 @@
 - **Fix.** The steps after the first save end 9 s after the request's start, and a late withdrawal continues after the reply. One timeout for the whole handler would make a tag that must read a large tree fail for ever.
   For the same reason each step still gets 2 s, so a request whose earlier steps succeed after more than 8 s is answered late.
 - **Test.** `step_gets_the_remaining_time_and_at_least_the_minimum`. The starved run was not repeated.
+
+Seed 500009100004 fails for what remains of this: a `verify` finds its version after 7.6 s beside held messages, and its next step then passes the 10 s.
