@@ -229,6 +229,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A new version in a backup shared a damaged content](bugs/backup/backup-reuses-damaged-content.md)
 - [A backup lacked closed times and undecided locks](bugs/backup/backup-votes.md)
 - [A backup without two sites was reported as complete](bugs/backup/backup-without-two-sites.md)
+- [A restore that was continued with `--allow-damage` skipped intact saves](bugs/backup/continued-damaged-restore-skips-saves.md)
 - [After a restore, a branch of copies merged from another tree](bugs/backup/copied-branch-names-replaced-tree.md)
 - [A scrub forgot damage beyond 100,000 contents](bugs/backup/damage-beyond-limit.md)
 - [One damaged record of a backup undid a purge, every later denial, or a tag's ownership](bugs/backup/damaged-record-undoes-purge-or-denial.md)
@@ -319,6 +320,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A listing at a time omits files, or shows the present](bugs/depot-log/past-listing-skips-the-log.md)
 - [Unnumbered releases cause a wrong 423, or break lists of locks](bugs/depot-log/pending-releases-in-replies.md)
 - [A feed of a poll never advanced](bugs/depot-log/poll-feed-never-advances.md)
+- [The check of predecessors refused a large save with all nodes up](bugs/depot-log/predecessor-check-refuses-large-save.md)
 - [Cycles of predecessors stopped a depot's numbering](bugs/depot-log/predecessor-cycle.md)
 - [A pull skipped a change whose time a retry lowered](bugs/depot-log/pull-skips-restamped-change.md)
 - [A lock request was refused for a lock that a save had released](bugs/depot-log/refusal-names-former-holder.md)
@@ -757,8 +759,8 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [The check for stale edits did not run](bugs/workspace/stale-check-not-run.md)
 - [A buffer from before an unsaved merge was saved as that merge](bugs/workspace/stale-check-of-unsaved-merge.md)
 - [The check for stale edits missed a repeated line](bugs/workspace/stale-check-repeated-lines.md)
-- [A stale edit passes after a rename whose new path has two heads](bugs/workspace/stale-edit-after-rename-with-conflict.md)
-- [A buffer from before `resolve` passes if its own edit was the larger one](bugs/workspace/stale-edit-after-resolve.md)
+- [A stale edit passed after a rename whose new path had two heads](bugs/workspace/stale-edit-after-rename-with-conflict.md)
+- [A buffer from before `resolve` passed if its own edit was the larger one](bugs/workspace/stale-edit-after-resolve.md)
 - [A stale edit passed after the user's own deletion was reversed](bugs/workspace/stale-edit-after-reversed-deletion.md)
 - [A stale edit passed after one save of `undo` and `mv`](bugs/workspace/stale-edit-after-saved-undo-and-move.md)
 - [A stale edit passed after a saved rename and a second, unsaved one](bugs/workspace/stale-edit-after-second-rename.md)

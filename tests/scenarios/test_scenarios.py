@@ -17,6 +17,7 @@ TIMEOUT_S = 600
 OPEN_BUG_RUN_COUNT = 5
 
 FIXED_BUGS = [
+    "large_save_is_refused_for_present_predecessor",
     "full_site_is_relieved",
     "abandoned_downloads_refuse_saves",
     "mapped_edit_on_overlayfs_is_lost",
@@ -144,6 +145,7 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
+    "lost_predecessor_stops_saves_during_site_outage",
     "branches/sync_fails_for_move_across_bind_mount",
     "branches/damaged_restore_blocks_merge_of_imported_lines",
     "operator/damaged_restore_disconnects_copied_branch",

@@ -7,3 +7,4 @@
 - **Test.** `step_gets_the_remaining_time_and_at_least_the_minimum`. The starved run was not repeated.
 
 Seed 500009100004 fails for what remains of this: a `verify` finds its version after 7.6 s beside held messages, and its next step then passes the 10 s.
+Seed 750009101986 has the same shape: the start of a feed follows a slow lookup of the last number. These two are the only open failures of 6,000 seeds from 9100000, 500009100000 and 750009100000, on commit 9d7ddf7d.

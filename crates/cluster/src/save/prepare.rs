@@ -231,7 +231,7 @@ impl SaveCoordinator {
         let check_predecessors = self.catalog_reader.check_predecessors(
             partition,
             if self.checks_predecessors { &directives.predecessors } else { &[] },
-            compute_deadline(start_time, 0),
+            compute_deadline(start_time, entry_bytes),
         );
         let ((), held_contents, violated_check, ()) =
             tokio::try_join!(biased; prefetch, hold, find_violation, check_predecessors)?;
