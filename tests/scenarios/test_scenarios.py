@@ -100,6 +100,8 @@ FIXED_BUGS = [
     "branches/overlapping_imports_duplicate_future_commit",
     "branches/save_after_switch_is_numbered_before_earlier_save",
     "branches/resolve_discards_saved_undo_of_rebuilt_workspace",
+    "branches/resolve_discards_saved_undo_across_rename",
+    "branches/resolve_discards_saved_undo_with_clock_skew",
     "branches/save_skips_edited_unshelved_file",
     "branches/save_omits_edited_unshelved_file",
     "branches/save_omits_edited_unshelved_file --switch",

@@ -134,8 +134,6 @@ impl Ancestry {
                 && version.copied_from.as_ref().is_some_and(|source| source.id == base.id)
                 && version.path.as_str() == base.path.as_str()
                 && FileValue::from_version(version) == FileValue::from_version(base)
-                // `resolve` also repeats the only head, which has no successor to undo.
-                && self.history.iter().any(|v| v.parents.contains(&base.id) && v.time < version.time)
         };
         let copies = self.history.iter().filter(|version| {
             version.copied_from.as_ref().is_some_and(|source| version.parents == [source.id])
