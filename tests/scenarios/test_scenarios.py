@@ -147,6 +147,8 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
+    "branches/resolve_drops_edit_beside_lost_move",
+    "branches/switch_forgets_unshelved_file_at_deleted_path",
     "lost_predecessor_stops_saves_during_site_outage",
     "branches/sync_fails_for_move_across_bind_mount",
     "branches/damaged_restore_blocks_merge_of_imported_lines",
