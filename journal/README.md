@@ -516,6 +516,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [A compaction removed a damaged record without a repair](bugs/storage/compaction-hides-damage.md)
 - [A cut-off site with three full replicas failed reads](bugs/storage/cut-off-full-site.md)
 - [Damage to a log's last batch, with a power cut, counts as a torn write](bugs/storage/damaged-last-batch.md)
+- [The parity checker counts a damaged content that no version names](bugs/storage/damaged-orphan-counts-as-covered.md)
 - [Damage to an upload's temporary file became the saved content](bugs/storage/damaged-spool.md)
 - [A node went on acknowledging after its directory was unmounted or emptied](bugs/storage/data-directory-is-gone.md)
 - [A download did not record the damage that it met](bugs/storage/download-records-no-damage.md)
@@ -770,6 +771,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 - [`status` beside a `sync` showed false edits](bugs/workspace/status-beside-sync.md)
 - [`switch` discarded an unsaved pick that equalled the other branch's file](bugs/workspace/switch-discards-equal-unsaved-work.md)
 - [A save after `switch` was numbered before an earlier one](bugs/workspace/switch-drops-predecessors.md)
+- [`switch` forgets an edited unshelved file at a deleted path](bugs/workspace/switch-forgets-unshelved-file.md)
 - [`switch` dropped a change of case, and an interrupted one was stuck](bugs/workspace/switch-misjudges-unsaved-work.md)
 - [`sync` advised a `revert` that did nothing](bugs/workspace/sync-advises-revert-of-new-file.md)
 - [`sync` deleted the last copy of a content](bugs/workspace/sync-deletes-last-copy.md)

@@ -155,7 +155,6 @@ def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bo
     files = {path.casefold(): open_file.read_written_file(file.root, path) for path in paths[1:]}
     files[file.path.casefold()] = file
     options += [f"--loaded={f.path}={f.loaded_id}" for f in files.values() if f.loaded_id]
-    parent_id = file.loaded_id
     result = yield ["save", "--save-stale", *options, "--", *paths]
     for saved in result.document.get("files", []):
         written = files.get(saved["path"].casefold())
@@ -164,8 +163,6 @@ def save_scene(file: OpenFile, message: str, keeps_lock: bool, includes_used: bo
             written.write_record()
     if not result.get_report()["changes"]:
         result.check_success()
-    if parent_id and parent_id != file.loaded_id and not result.document["conflicts"]:
-        file.record_own_version(parent_id)
     count = len(result.document["files"])
     file.notice = f"Saved {count} file{'' if count == 1 else 's'} at two sites."
     for conflict in result.document["conflicts"]:

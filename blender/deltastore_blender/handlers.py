@@ -14,7 +14,6 @@ from .preferences import get_preferences
 # Blender recovers an autosave under the name of the working file, which may have changed since. So the
 # scenes hold the stamp of the file that they are from, except while the user saves them.
 STAMP_PROPERTY = "deltastore_stamp"
-LOAD_ID_PROPERTY = "deltastore_stamp_load_id"
 
 load_start_ns = 0
 # By location, the versions that the scene derives from in the files that Save As has left.
@@ -27,15 +26,14 @@ def list_local_scenes() -> list[Any]:
     return [scene for scene in bpy.data.scenes if scene.library is None]
 
 
-def set_scene_stamps(file: OpenFile) -> None:
+def set_scene_stamps(stamp: FileStamp | None) -> None:
     for scene in list_local_scenes():
-        scene[STAMP_PROPERTY], scene[LOAD_ID_PROPERTY] = json.dumps(file.stamp), file.load_id
+        scene[STAMP_PROPERTY] = json.dumps(stamp)
 
 
-def list_scene_stamps() -> list[tuple[FileStamp | None, str]]:
-    """Return each stamp with its `OpenFile.load_id`."""
-    scenes = [scene for scene in list_local_scenes() if STAMP_PROPERTY in scene]
-    return [(json.loads(s[STAMP_PROPERTY]), s.get(LOAD_ID_PROPERTY, "")) for s in scenes]
+def list_scene_stamps() -> list[FileStamp | None]:
+    scenes = list_local_scenes()
+    return [json.loads(scene[STAMP_PROPERTY]) for scene in scenes if STAMP_PROPERTY in scene]
 
 
 def switch_file(file: OpenFile | None) -> None:
@@ -48,6 +46,8 @@ def switch_file(file: OpenFile | None) -> None:
 
 def read_loaded_stamp(file: OpenFile) -> FileStamp | None:
     """Return the stamp of the working file that the scene is from, or `None` if that is unknown."""
+    if recovered_stamps := list_scene_stamps():
+        return recovered_stamps[0]
     if (stamp := file.read_stamp()) is None:
         return None
     stat = file.get_location().stat()
@@ -68,12 +68,8 @@ def follow_loaded_file(*_: Any) -> None:
     former_loaded_ids.clear()
     switch_file(file)
     if file:
-        if recovered_stamps := list_scene_stamps():
-            (file.stamp, load_id), file.has_unwritten_edits = recovered_stamps[0], True
-            file.follow_own_versions(load_id)
-        else:
-            file.stamp = read_loaded_stamp(file)
-        set_scene_stamps(file)
+        file.stamp, file.has_unwritten_edits = read_loaded_stamp(file), bool(list_scene_stamps())
+        set_scene_stamps(file.stamp)
         jobs.start_job(file, "Opening", actions.identify_scene(file))
     # A render farm neither locks nor needs the cluster.
     if file and not bpy.app.background:
@@ -83,7 +79,7 @@ def follow_loaded_file(*_: Any) -> None:
 @bpy.app.handlers.persistent
 def restore_scene_stamps(*_: Any) -> None:
     if file := open_file.current:
-        set_scene_stamps(file)
+        set_scene_stamps(file.stamp)
 
 
 @bpy.app.handlers.persistent
@@ -93,7 +89,6 @@ def prepare_save(*_: Any) -> None:
     state_before_save = (filepath, open_file.read_stamp(Path(filepath)), bpy.data.is_dirty)
     for scene in list_local_scenes():
         scene.pop(STAMP_PROPERTY, None)
-        scene.pop(LOAD_ID_PROPERTY, None)
     # No handler runs after a save that fails.
     bpy.app.timers.register(restore_scene_stamps)
 
@@ -120,7 +115,7 @@ def follow_written_file(*_: Any) -> None:
         switch_file(file)
     if file:
         file.stamp, file.has_unwritten_edits = file.read_stamp(), False
-        set_scene_stamps(file)
+        set_scene_stamps(file.stamp)
         file.write_record()
     if file and not bpy.app.background:
         jobs.start_job(file, "Refreshing", actions.refresh_status(file))

@@ -2,7 +2,6 @@
 
 import hashlib
 import json
-import uuid
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -36,8 +35,6 @@ class OpenFile:
     stamp: FileStamp | None = None
     # Set after a recovery or Save Copy, which clear `bpy.data.is_dirty` and do not write the file.
     has_unwritten_edits: bool = False
-    # Identifies this load of the scene, in its autosaves too.
-    load_id: str = field(default_factory=lambda: uuid.uuid4().hex)
     status: Json = field(default_factory=dict)
     versions: list[Json] = field(default_factory=list)
     notice: str = ""
@@ -103,23 +100,6 @@ class OpenFile:
     def read_recorded_id(self) -> str | None:
         entries = self.list_recorded_ids()
         return next((entry["loaded_id"] for entry in entries if entry["stamp"] == self.stamp), None)
-
-    def record_own_version(self, parent_id: str) -> None:
-        """Record that this load has saved `loaded_id` as the only successor of `parent_id`."""
-        saves = self.read_record().get("own_saves", {})
-        is_continued = (saves.get("load_id"), saves.get("saved_id")) == (self.load_id, parent_id)
-        parent_ids = [*(saves["parent_ids"] if is_continued else []), parent_id]
-        saves = {"load_id": self.load_id, "saved_id": self.loaded_id, "stamp": self.stamp}
-        self.update_record(own_saves=saves | {"parent_ids": parent_ids})
-
-    def follow_own_versions(self, load_id: str) -> None:
-        """Advance `stamp` past the versions that the load `load_id` has saved since.
-
-        Blender recovers the last undo step, which precedes a save that no edit has followed.
-        """
-        saves = self.read_record().get("own_saves", {})
-        if saves.get("load_id") == load_id and self.read_recorded_id() in saves["parent_ids"]:
-            self.stamp = saves["stamp"]
 
     def set_mark_ownership(self, owns_mark: bool) -> None:
         """A session is identified by its temporary directory."""

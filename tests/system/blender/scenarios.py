@@ -450,38 +450,6 @@ def save_recovered_session():
     assert len(list_heads()) == 1, get_file()
 
 
-def save_recovered_session_after_colleague():
-    own_id = list_heads()[0]["id"]
-    save_as_colleague(4)
-    run_cli("ann", "sync")
-    bpy.ops.wm.recover_last_session()
-    yield
-    set_height(2)
-    operators.save(message="Raise it further", keeps_lock=False)
-    yield
-    assert [head["parents"] for head in list_heads()] == [[own_id]] * 2, get_file()
-
-
-def quit_after_conflict():
-    preferences.locks_on_open = False
-    open_scene()
-    yield
-    save_as_colleague(4)
-    set_height(1)
-    operators.save(message="Raise the cube", keeps_lock=False)
-    yield
-    assert len(list_heads()) == 2, get_file()
-
-
-def recover_scene_from_before_conflict():
-    """The artist may have merged the colleague's work by hand, after the recovered state."""
-    preferences.locks_on_open = False
-    [parent_id] = list_heads()[0]["parents"]
-    bpy.ops.wm.recover_last_session()
-    yield
-    assert get_file().loaded_id == parent_id, get_file()
-
-
 def keep_restored_work():
     first_id = list_heads()[0]["id"]
     set_height(1)
