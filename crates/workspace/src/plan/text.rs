@@ -63,6 +63,12 @@ pub fn are_similar_texts(left: &[u8], right: &[u8]) -> bool {
     2 * left.intersection(&right).count() >= left.len().min(right.len())
 }
 
+/// Returns the number of distinct lines that only one of the texts has.
+pub fn count_different_lines(left: &[u8], right: &[u8]) -> usize {
+    let [left, right] = [left, right].map(|text| HashSet::<_>::from_iter(split_lines(text)));
+    left.symmetric_difference(&right).count()
+}
+
 /// A text, and the offset of each line and of its end.
 struct IndexedText<'a> {
     bytes: &'a [u8],

@@ -1,7 +1,8 @@
 //! Finding each file in the three trees of a merge of branches.
 //!
 //! File ids decide nearly always. The later rules are for copied branches, for a file that both sides
-//! have added, and for histories without origins. Between imported lines, paths decide first, as in git.
+//! have added, and for histories without origins. Between imported lines, paths and equal contents decide
+//! first, as in git, and an id carries no edit to a file that the contents put in doubt.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -13,7 +14,7 @@ use crate::commands::branch_merge::trees::PartialTree;
 use crate::commands::merge::read_saved_text;
 use crate::plan::merge::sides::SavedFile;
 use crate::plan::renames::pair_unique;
-use crate::plan::text::are_similar_texts;
+use crate::plan::text::{are_similar_texts, count_different_lines};
 use crate::prefix::Prefix;
 use crate::remote::depot::Depot;
 use crate::remote::file_roots::FileRoots;
@@ -78,6 +79,10 @@ impl<'a> Pairs<'a> {
 
     fn pair_by_path(&mut self) {
         self.add_pairs(self.find_pairs(|file| Some(file.get_key())));
+    }
+
+    fn pair_by_content(&mut self) {
+        self.add_pairs(self.find_pairs(|file| Some(file.value.content).filter(|c| c.size > 0)));
     }
 
     /// An id that has several paths in a tree keeps those that both have.
@@ -147,8 +152,59 @@ impl<'a> Pairs<'a> {
         };
         let pairs = map_concurrently(pair_unique(deleted, added), confirm_pair).await?;
         self.add_pairs(pairs.into_iter().flatten().collect());
-        self.add_pairs(self.find_pairs(|file| Some(file.value.content).filter(|c| c.size > 0)));
+        self.pair_by_content();
         Ok(())
+    }
+
+    /// Returns the files of the base that this side has renamed and `other` has edited in place, and that
+    /// an unpaired file of this side resembles at least as much as their partner does.
+    async fn find_ambiguous_renames(&self, depot: &Depot<'_>, other: &Self) -> Result<Vec<usize>> {
+        let (mut ambiguous, mut edited) = (Vec::new(), Vec::new());
+        for (index, base) in self.files[0].iter().enumerate() {
+            let has_base_path = |file: &SavedFile| file.get_key() == base.get_key();
+            let is_edit = |file: &SavedFile| has_base_path(file) && file.value != base.value;
+            let Some(partner) = self.find_partner(index) else { continue };
+            if has_base_path(partner) || !other.find_partner(index).is_some_and(is_edit) {
+                continue;
+            }
+            if self.list_unpaired(1).any(|(_, file)| file.value.content == base.value.content) {
+                ambiguous.push(index);
+            } else if partner.value.content != base.value.content {
+                edited.push((index, base, partner));
+            }
+        }
+        let read_pair = async |(index, base, partner): (usize, &SavedFile, &SavedFile)| {
+            let (base, partner) =
+                futures::try_join!(read_saved_text(depot, base), read_saved_text(depot, partner))?;
+            let texts = base.zip(partner);
+            Ok(texts.map(|(base, partner)| (index, count_different_lines(&base, &partner), base)))
+        };
+        // Two edits of a binary file conflict anyway.
+        let bases =
+            Vec::from_iter(map_concurrently(edited, read_pair).await?.into_iter().flatten());
+        if bases.is_empty() {
+            return Ok(ambiguous);
+        }
+        let find_closer_bases = async |(_, file): (usize, &SavedFile)| {
+            let Some(text) = read_saved_text(depot, file).await? else { return Ok(Vec::new()) };
+            let closer = bases.iter().filter(|(_, partner_distance, base)| {
+                count_different_lines(base, &text) <= *partner_distance
+                    && are_similar_texts(base, &text)
+            });
+            Ok(Vec::from_iter(closer.map(|(index, ..)| *index)))
+        };
+        ambiguous
+            .extend(map_concurrently(self.list_unpaired(1), find_closer_bases).await?.concat());
+        Ok(ambiguous)
+    }
+
+    fn remove_pairs(&mut self, indexes: Vec<usize>) {
+        for index in indexes {
+            if let Some(partner) = self.partners.remove(&index) {
+                self.unpaired[0].push(index);
+                self.unpaired[1].push(partner);
+            }
+        }
     }
 }
 
@@ -165,6 +221,7 @@ pub async fn match_trees(
     for (side, tree) in sides.iter_mut().zip(&trees[1..]) {
         if has_unrelated_ids {
             side.pair_by_path();
+            side.pair_by_content();
             side.pair_renames(depot, tree, true).await?;
         }
         side.pair_by_identity(roots).await?;
@@ -176,6 +233,13 @@ pub async fn match_trees(
     for ((side, edits), tree) in sides.iter_mut().zip(edits).zip(&trees[1..]) {
         side.add_pairs(edits);
         side.pair_renames(depot, tree, false).await?;
+    }
+    if has_unrelated_ids {
+        // Without its partner, the file counts as deleted, which conflicts with the other side's edit.
+        for index in [0, 1] {
+            let ambiguous = sides[index].find_ambiguous_renames(depot, &sides[1 - index]).await?;
+            sides[index].remove_pairs(ambiguous);
+        }
     }
     let mut additions = Pairs::new([ours, theirs], sides.each_ref().map(|s| s.unpaired[1].clone()));
     if has_unrelated_ids {
