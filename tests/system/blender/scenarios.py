@@ -410,6 +410,29 @@ def save_after_terminal():
     assert [head["parents"] for head in list_heads()] == [[saved_id]], get_file()
 
 
+def save_as_library(level):
+    """Run Save Version of `level`, as if it linked the open scene."""
+    with (
+        mock.patch.object(addon.actions, "write_scene"),
+        mock.patch.object(addon.actions.used_files, "compile_used_paths") as compile_paths,
+    ):
+        compile_paths.return_value = [re.compile(re.escape(NAME))]
+        addon.jobs.start_job(level, "Saving", addon.actions.save_scene(level, "Link", True, True))
+        yield
+
+
+def save_library_after_terminal():
+    set_height(1)
+    bpy.ops.wm.save_mainfile()
+    yield
+    saved_id = run_cli("ann", "save", "-m", "Raise the cube", "--", NAME)["files"][0]["id"]
+    set_height(2)
+    bpy.ops.wm.save_mainfile()
+    yield
+    yield from save_as_library(addon.open_file.OpenFile(ROOT / "ann", "notes.txt"))
+    assert [head["parents"] for head in list_heads()] == [[saved_id]], list_heads()
+
+
 def save_library_twice():
     """Another window links the scene, and saves it after each write of this one."""
     level = addon.open_file.OpenFile(ROOT / "ann", "notes.txt")
@@ -417,15 +440,7 @@ def save_library_twice():
         set_height(height)
         bpy.ops.wm.save_mainfile()
         yield
-        with (
-            mock.patch.object(addon.actions, "write_scene"),
-            mock.patch.object(addon.actions.used_files, "compile_used_paths") as compile_paths,
-        ):
-            compile_paths.return_value = [re.compile(re.escape(NAME))]
-            addon.jobs.start_job(
-                level, "Saving", addon.actions.save_scene(level, "Link", True, True)
-            )
-            yield
+        yield from save_as_library(level)
         assert len(run_cli("ann", "log", "--", NAME)["versions"]) == 1 + height, level
         assert len(list_heads()) == 1, level
     operators.unlock()

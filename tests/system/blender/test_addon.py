@@ -33,6 +33,10 @@ SCENARIOS = Path(__file__).with_name("scenarios.py")
             ["quit_after_save", "save_recovered_session"],
             marks=pytest.mark.xfail(strict=True, reason="a known issue"),
         ),
+        pytest.param(
+            ["save_library_after_terminal"],
+            marks=pytest.mark.xfail(strict=True, reason="a known issue"),
+        ),
         ["keep_restored_work"],
         ["keep_newer_texture"],
     ],
