@@ -350,6 +350,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 ### git-import
 
 - [The start of an imported branch exceeded the size of a change](bugs/git-import/branch-point-exceeds-change.md)
+- [A merge of imported lines put an edit into a later file at a reused path](bugs/git-import/edit-follows-reused-path.md)
 - [A refused import made a side branch the main chain](bugs/git-import/failed-import-alters-main-chain.md)
 - [Faults of the first merges of imported lines](bugs/git-import/first-merges-of-imported-lines.md)
 - [A commit with a future time gave all later ones the import's time](bugs/git-import/future-commit-replaces-later-times.md)
