@@ -139,6 +139,7 @@ An entry describes the code of its time; `docs/` describes the present. `scripts
 
 - [The work of requests after a long history](measurements/ageing.md)
 - [The baseline](measurements/baseline.md)
+- [Seeds and scripts after the fixes of the remaining bugs](measurements/checks-after-the-other-rows.md)
 - [Cold reads and saves on a rotating disk](measurements/cold-disks.md)
 - [A dead node, with real-size files](measurements/dead-node.md)
 - [The first six independent reviews](measurements/earlier-reviews.md)

@@ -91,3 +91,7 @@ Of those four, `test_waiting_request_returns_nothing_of_a_branch_that_is_created
 The others are unchanged, and ran out of CPU time: a change of 4,000 entries got its 503 (`test_large_tree_from_shared_subtrees_equals_its_clone`), a read of 9 MiB had no reply within 15 s (`test_erased_node_and_lost_disk_are_rebuilt_without_the_wan`), and Blender's render took over 300 s.
 
 Other programs used the same cores. All data was in memory, so these runs say nothing about a slow disk.
+
+## The batch checker beside damaged spare copies
+
+A model that did not write 47a903b1 read it. It is as strict for what the product promises: only a chunk that fails its own checksums is read again, and that result is checked as before. The excuse never ends for a node whose spare copies were damaged, and only seed 500009100087 shows it.

@@ -150,6 +150,8 @@ FIXED_BUGS = [
 ]
 # Each has a line in the README.
 OPEN_BUGS = [
+    "branches/second_edit_of_merged_line_is_refused_as_stale",
+    "operator/damaged_restore_returns_renewed_and_released_lock",
     "branches/resolve_drops_edit_beside_lost_move",
     "branches/switch_forgets_unshelved_file_at_deleted_path",
     "lost_predecessor_stops_saves_during_site_outage",

@@ -18,3 +18,5 @@ A lock that was granted after a lost entry is not restored.
 
 **Tests.** The scenarios `operator/damaged_restore_gives_branch_later_change`, `repaired_backup_restores_branch_without_change` and `damaged_restore_returns_released_lock`, and `lost_change_without_a_number_shifts_no_intact_one`.
 The tester's script of the third case passes too, but its set-up must win a race. 40 restores with random damage gave no wrong branch.
+
+**Open.** If the omitted acquisition renewed a lock, the later release names an unknown grant, and the lock returns. `operator/damaged_restore_returns_renewed_and_released_lock` is expected to fail.

@@ -8,3 +8,5 @@
 - **Not chosen.** Comparing every replaced unsaved text with the current one would refuse an edit that is redone after `revert`. Comparing with the merged head needs a new field in the record.
 - **Cost.** One more local text in the comparison, and on the disk until the file's next replacement or the end of its record.
 - **Tests.** `a_buffer_from_before_the_merge_of_a_larger_edit_is_refused`, and the scenario `branches/stale_edit_passes_after_resolve_of_larger_edit`.
+
+**Cost, by a model tester.** In random histories the misses fell from 48 to 0 for plain texts, and from 121 to 24 for similar records. There, 3 of 253 correct saves are now refused, as they already were after a plain `sync`: `branches/second_edit_of_merged_line_is_refused_as_stale` is expected to fail. A kept text can stay in `unsaved/` after `rm`.
