@@ -230,3 +230,28 @@ Cells are the p50, p90 and p99 of wait / limit, with each run's p99. There are 3
 - **Only the stalled disk shows a gain beyond the ranges**, of six to eight times for saves. The saves at twice the load are better in each pair.
 - Beside the slow node, the CPU time for each MB rose by 7 to 15%, and by 12% on average, against a limit of a tenth. It did not rise without a fault.
 - With this recording, twice the load does not saturate the nodes. So a uniform overload still has no fair comparison, and neither have the 13 real-size files.
+
+## After the fixes to the paths of saves and reads
+
+The fixes added a lookup of a save's predecessors, a request timer and a queue for uncached rebuilds, and changed the stale check's chunking and a proxy's memory limit.
+`4838204f` (old; later than 0.4.0) and the new code ran alternately, old first, without a warm-up, on an idle machine of 32 cores. The new code is `e6e87251` for seeds 1 to 3, and `0ecbc93f` for seeds 4 to 8, on a second machine.
+The recording has the output of `generate-assets --seed 17` and the corpus of small assets. Both sides used release builds and the new `deltastore-bench standard-load --scratch /dev/shm --idle-timeout-s 0`; "uncached" adds `--set content_cache_bytes=0`.
+The runs saved 245 to 410 MB/s. No command failed, and no run was discarded. The two machines cost about 17 core-hours, with the builds.
+
+Cells are the pooled p50, p90 and p99 of wait / limit from `--samples`, with each run's p99. Saves and syncs include first versions, and number 517, 336 and 609 each in the three sets.
+
+| | code | `save` | `sync` | edits read by the farm: p99 | first versions read by the farm: p99 | nodes' CPU ms/MB during the load |
+|---|---|---|---|---|---|---|
+| defaults, 40 s, seeds 1 to 3 | old | 0.80, 1.03, **1.50** (1.16; 1.45; 1.61) | 0.41, 0.68, **1.19** (1.51; 0.92; 0.94) | 0.33 (0.30; 0.40; 0.34) | 1.05 (1.09; 0.80; 0.88) | 7.3; 10.3; 8.8 |
+| | new | 0.77, 0.97, **1.29** (1.11; 1.19; 1.51) | 0.38, 0.56, **0.88** (0.88; 0.94; 0.85) | 0.29 (0.29; 0.29; 0.30) | 0.93 (0.89; 0.87; 1.06) | 7.6; 9.6; 8.3 |
+| uncached, 25 s, seeds 1 to 3 | old | 0.79, 1.01, **1.35** (1.30; 1.44; 1.25) | 0.39, 0.54, **0.83** (0.78; 0.87; 0.73) | 0.32 (0.32; 0.33; 0.30) | 0.81 (0.65; 0.91; 0.59) | 8.4; 11.9; 11.2 |
+| | new | 0.78, 1.00, **1.23** (1.20; 1.23; 1.20) | 0.40, 0.60, **0.89** (0.81; 1.06; 0.83) | 0.34 (0.28; 0.41; 0.40) | 1.05 (0.92; 1.05; 1.09) | 8.8; 12.3; 10.7 |
+| uncached, 30 s, seeds 4 to 8 | old | 0.79, 1.00, **1.37** (1.14; 1.20; 1.51; 1.41; 1.22) | 0.39, 0.64, **1.08** (1.27; 1.01; 1.17; 0.86; 0.82) | 0.28 (0.27; 0.25; 0.33; 0.23; 0.31) | 0.80 (1.51; 0.64; 0.60; 0.49; 0.60) | 10.6; 9.3; 9.3; 10.2; 8.6 |
+| | new | 0.79, 0.99, **1.22** (1.10; 1.13; 1.48; 1.32; 1.10) | 0.40, 0.61, **0.96** (0.93; 0.96; 1.32; 0.78; 0.88) | 0.29 (0.23; 0.32; 0.29; 0.24; 0.36) | 0.87 (0.84; 0.70; 1.14; 0.55; 1.07) | 10.8; 10.7; 10.0; 9.7; 8.7 |
+
+- **Saves and syncs show no slowdown beyond the old code's ranges.** The p99 of saves is lower in all 11 pairs, and still above the goal of 1.
+- The mean CPU time for each MB changed by −4%, +1% and +4% in the three sets, within the ranges. The worst pair, of seed 5, has +15%.
+- **Uncached reads of first versions may have a longer tail: their p99 is higher in seven of eight pairs.** In seeds 1 to 3, the median p99 of both kinds of uncached farm reads lay above the old range, so seeds 4 to 8 were added. There both lie within it.
+  In those seeds, the new code's slowest first versions exceed 16 MiB, and that class has a pooled p99 of 1.28 against 1.30, and a maximum of 2.80 against 1.51. A run's p99 is its third-slowest such read. No cause was isolated.
+- The host delayed the virtual CPUs for 33 s in the old code's two runs of seed 2, for 15 s in the new code's of seed 1, and otherwise for at most 5.2 s.
+- Not measured: 0.4.0 itself, faults, overload, the 13 real-size files, the CPU time after the load, and `deltastore proxy`, which this load does not use.
