@@ -212,7 +212,7 @@ Not measured: `c15ca6bf` from idle to idle, the default duration, repeated runs 
 
 ## After the work on slow nodes
 
-`3313876b` and `4838204f` alternately, 0.4.0 first, on an idle machine of 32 cores, with seeds 1 to 3 and the newer generator. The runs lasted 35 s without a fault, 30 s with one, and 22 s at twice the load, without idle waits. No command failed.
+0.4.0 (`4838204f`) and `3313876b` alternately, 0.4.0 first, on an idle machine of 32 cores, with seeds 1 to 3 and the newer generator. The runs lasted 35 s without a fault, 30 s with one, and 22 s at twice the load, without idle waits. No command failed.
 **The recording is lighter than those above**: it has the output of `generate-assets`, of seed 11, with one compressed file, in place of the 13 real-size files. So only the pairs compare. The host delayed the virtual CPUs for 5 to 15 s in each set of four runs.
 Cells are the p50, p90 and p99 of wait / limit, with each run's p99. There are 395 to 563 saves and as many syncs, and about 1,000 of each replayed kind.
 
@@ -234,7 +234,7 @@ Cells are the p50, p90 and p99 of wait / limit, with each run's p99. There are 3
 ## After the fixes to the paths of saves and reads
 
 The fixes added a lookup of a save's predecessors, a request timer and a queue for uncached rebuilds, and changed the stale check's chunking and a proxy's memory limit.
-`4838204f` (old; later than 0.4.0) and the new code ran alternately, old first, without a warm-up, on an idle machine of 32 cores. The new code is `e6e87251` for seeds 1 to 3, and `0ecbc93f` for seeds 4 to 8, on a second machine.
+0.4.0 (`4838204f`, old) and the new code ran alternately, old first, without a warm-up, on an idle machine of 32 cores. The new code is `e6e87251` for seeds 1 to 3, and `0ecbc93f` for seeds 4 to 8, on a second machine.
 The recording has the output of `generate-assets --seed 17` and the corpus of small assets. Both sides used release builds and the new `deltastore-bench standard-load --scratch /dev/shm --idle-timeout-s 0`; "uncached" adds `--set content_cache_bytes=0`.
 The runs saved 245 to 410 MB/s. No command failed, and no run was discarded. The two machines cost about 17 core-hours, with the builds.
 
@@ -254,4 +254,4 @@ Cells are the pooled p50, p90 and p99 of wait / limit from `--samples`, with eac
 - **Uncached reads of first versions may have a longer tail: their p99 is higher in seven of eight pairs.** In seeds 1 to 3, the median p99 of both kinds of uncached farm reads lay above the old range, so seeds 4 to 8 were added. There both lie within it.
   In those seeds, the new code's slowest first versions exceed 16 MiB, and that class has a pooled p99 of 1.28 against 1.30, and a maximum of 2.80 against 1.51. A run's p99 is its third-slowest such read. No cause was isolated.
 - The host delayed the virtual CPUs for 33 s in the old code's two runs of seed 2, for 15 s in the new code's of seed 1, and otherwise for at most 5.2 s.
-- Not measured: 0.4.0 itself, faults, overload, the 13 real-size files, the CPU time after the load, and `deltastore proxy`, which this load does not use.
+- Not measured: faults, overload, the 13 real-size files, the CPU time after the load, and `deltastore proxy`, which this load does not use.
