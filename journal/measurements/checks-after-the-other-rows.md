@@ -6,8 +6,9 @@ All runs used development builds.
 |---|---|--:|---|
 | 9d7ddf7d | 9100000, 500009100000, 750009100000 | 2,000 | 500009100087, a [fault of the checker](../decisions/gathered-reads.md); 500009100004 and 750009101986, [two steps that pass 10 s together](../bugs/requests/steps-add-their-timeouts.md) |
 | 0ecbc93f | 9200000, 500009200000, 750009200000 | 4,700 | 500009201383, [a damaged content that no version names](../bugs/storage/damaged-orphan-counts-as-covered.md) |
+| 0ecbc93f | 9300000, 500009300000, 750009300000 | 2,000 | 750009301324, with the same cause |
 
-The last three of those seeds are not fixed. The nodes' code has not changed since 0ecbc93f.
+The last four of those seeds are not fixed. The nodes' code has not changed since 0ecbc93f.
 
 The scripts of earlier bugs ran on 0ecbc93f, each with its default trigger:
 
